@@ -18,6 +18,7 @@ use cellswarm_types::{
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::background_budget::BackgroundBudget;
 use crate::batching::Batching;
 use crate::delivery::DeliveryRegistry;
 use crate::engine_health::EngineHealth;
@@ -88,6 +89,7 @@ pub(crate) enum RunOwner {
 #[derive(Default)]
 pub(crate) struct NodeState {
     pub peers: PeerMonitor,
+    pub background_budget: BackgroundBudget,
     pub balancer: HostBalancer,
     pub commit_times: CommitTimes,
     pub engine_health: EngineHealth,
@@ -239,6 +241,22 @@ impl Context<'_> {
     /// Lengthens `timeout` for an answer from `peer`, also in proportion to the round trip to it.
     pub fn scale_peer_timeout(&self, peer: ReplicaId, timeout: Duration) -> Duration {
         self.node.peers.scale_peer_timeout(peer, timeout, self.now)
+    }
+
+    /// Lengthens `timeout` for the reply to a request to `peer`.
+    pub fn scale_request_timeout(&self, peer: ReplicaId, timeout: Duration) -> Duration {
+        self.node.peers.scale_request_timeout(peer, timeout, self.now)
+    }
+
+    /// Lengthens `timeout` for the answers of a majority of `members`.
+    pub fn scale_quorum_timeout(&self, members: &[ReplicaId], timeout: Duration) -> Duration {
+        self.node.peers.scale_quorum_timeout(members, timeout)
+    }
+
+    /// Returns true, and charges the budget, if an exchange that no answer needs may start now.
+    pub fn start_background_work(&mut self) -> bool {
+        !self.node.peers.is_recovering(self.now)
+            && self.node.background_budget.start_exchange(self.now)
     }
 
     /// Pings `peer` if that is needed to keep [`Self::can_vote`] up to date.

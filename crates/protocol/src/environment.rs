@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, CellResult, ClockReading, Engine, LogPosition, LogRecord, PageRead, PeerStatus,
-    Priority, ReplicaId, ReplicaSet, SwarmTime, Timestamp,
+    CellId, CellResult, ClockReading, Engine, LogPosition, LogRecord, PageRead, PathDelay,
+    PeerStatus, Priority, ReplicaId, ReplicaSet, SwarmTime, Timestamp,
 };
 
 /// Chosen by the caller of [`crate::Protocol::submit_request`], and returned with the result.
@@ -39,6 +39,11 @@ pub trait Environment: Engine {
 
     /// Cancels such a message if either end has had no capacity for it, and then returns true.
     fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool;
+
+    /// Returns the peers whose paths have no spare capacity.
+    fn list_delayed_paths(&mut self) -> Vec<(ReplicaId, PathDelay)> {
+        Vec::new()
+    }
 
     /// Returns how long work currently waits for the CPU, the link or the disk, whichever is longest.
     fn get_queue_delay(&self) -> Duration;

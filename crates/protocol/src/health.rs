@@ -67,7 +67,8 @@ impl Context<'_> {
         since: Timestamp,
         max_wait: Duration,
     ) -> bool {
-        let (wait, timeout) = (self.now - since, self.scale_timeout(MAJORITY_TIMEOUT));
+        let (wait, timeout) =
+            (self.now - since, self.scale_quorum_timeout(members, MAJORITY_TIMEOUT));
         if wait < timeout / 2 {
             return false;
         }

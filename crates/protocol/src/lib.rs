@@ -8,6 +8,7 @@
 //! This crate performs no I/O and reads no clock or entropy, so the same inputs produce the same
 //! outputs in the node and in the simulator. [`Protocol`] is the entry point.
 
+mod background_budget;
 mod batching;
 mod cell;
 mod context;

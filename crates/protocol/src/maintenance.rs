@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, Timestamp};
+use cellswarm_types::flow_control::MAINTENANCE_INTERVAL;
+use cellswarm_types::{CellId, PeerStatus, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::context::Context;
@@ -13,7 +14,6 @@ use crate::replica_table::ReplicaTable;
 use crate::subscription::Subscriptions;
 use crate::takeover::Takeovers;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_PASS: usize = 5;
 const MAX_VISITS_PER_TICK: usize = 1000;
 /// Each visit has several cache misses, so a large table is visited more slowly while few of its
@@ -51,6 +51,7 @@ pub(crate) struct Maintenance {
     packed_sweep: PackedSweep,
     unvisited: Vec<CellId>,
     was_last_tick_idle: bool,
+    is_repair_turn: bool,
     /// The repairs that the current pass has found, with their counts of current members.
     found_repairs: Vec<(usize, CellId)>,
     /// The unstarted repairs of the previous pass, the most endangered cell last.
@@ -70,7 +71,8 @@ impl Maintenance {
         subscriptions: &Subscriptions,
     ) -> Timestamp {
         if self.next_tick_at <= context.now {
-            self.next_tick_at = context.now + TICK_INTERVAL;
+            self.next_tick_at = context.now + MAINTENANCE_INTERVAL;
+            measure_paths(context);
             let is_congested = context.node.scheduler.load.was_recently_congested(context.now)
                 || context.node.peers.is_congested();
             context.node.balancer.record_congestion(context.now, is_congested);
@@ -80,10 +82,17 @@ impl Maintenance {
                 balance_hosts(context, replicas);
             }
             self.probe_silent_peers(context);
+            // Visits and repairs take turns at the background budget.
+            self.is_repair_turn = !self.is_repair_turn;
+            if self.is_repair_turn {
+                self.start_repairs(context, replicas);
+            }
             self.visit_replicas(context, replicas, subscriptions);
             self.takeovers.queue_cells(context, replicas);
             if context.environment.is_disk_healthy() {
                 self.packed_sweep.run_tick(context, replicas, &mut self.takeovers);
+            }
+            if !self.is_repair_turn {
                 self.start_repairs(context, replicas);
             }
         }
@@ -194,7 +203,7 @@ impl Maintenance {
         } else {
             MAX_CONCURRENT_REPAIRS
         };
-        if self.queued_repairs.is_empty() || context.node.peers.is_recovering(now) {
+        if self.queued_repairs.is_empty() || !context.environment.is_disk_healthy() {
             return;
         }
         let mut host_count = context.environment.list_live_peers().len() + 1;
@@ -203,11 +212,14 @@ impl Maintenance {
         }
         let start_count = SWARM_REPAIR_STARTS_PER_TICK.div_ceil(host_count);
         let limit = limit.min(self.running_repairs.len() + start_count);
-        while let Some((_, cell)) =
+        while let Some((priority, cell)) =
             self.queued_repairs.pop_if(|_| self.running_repairs.len() < limit)
         {
             if self.count_competing_repairs(context, replicas, cell) >= start_count {
                 continue;
+            }
+            if !context.start_background_work() {
+                return self.queued_repairs.push((priority, cell));
             }
             replicas
                 .update(context, cell, |replica, context| replica.start_repair(context, may_move));
@@ -218,6 +230,14 @@ impl Maintenance {
             }
         }
     }
+}
+
+fn measure_paths(context: &mut Context) {
+    let Context { environment, node, now, .. } = context;
+    let delays = environment.list_delayed_paths();
+    node.peers
+        .set_path_delays(delays, |peer| environment.get_peer_status(peer) == PeerStatus::Degraded);
+    node.background_budget.adjust_rate(*now, !node.peers.get_shared_delay().is_zero());
 }
 
 /// True if a sample of `replicas` shows that this node shares its cells with few hosts.

@@ -6,10 +6,13 @@
 //! Timeouts grow with the round trip to most peers. Otherwise congestion would look like failure, and
 //! the resulting campaigns and retransmissions would sustain it. See journal/overload.md.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use cellswarm_types::{RateBucket, ReplicaId, Timestamp};
+use cellswarm_types::flow_control::MIN_DELAYED_PATHS;
+use cellswarm_types::{PathDelay, RateBucket, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(30);
 /// After this long without an answer, requests go to another replica.
@@ -65,6 +68,10 @@ struct PeerState {
 pub(crate) struct PeerMonitor {
     peers: FxHashMap<ReplicaId, PeerState>,
     loss_times: FxHashMap<ReplicaId, Timestamp>,
+    /// The peers whose paths have no spare capacity.
+    path_delays: FxHashMap<ReplicaId, PathDelay>,
+    /// What several of those paths add to a round trip.
+    shared_delay: Duration,
     median_round_trip: Duration,
     backoff_steps: u32,
     /// When a peer last answered after it had been lost.
@@ -92,18 +99,69 @@ impl PeerState {
 }
 
 impl PeerMonitor {
+    /// Lengthens `timeout` in proportion to the round trips to most peers, and by the shared delay.
     pub fn scale_timeout(&self, timeout: Duration) -> Duration {
-        timeout * (1 + self.backoff_steps)
+        timeout * (1 + self.backoff_steps) + self.shared_delay * 2
     }
 
-    /// Like `scale_timeout`, but also follows the round trip to `peer`, whose link alone may be full.
+    /// Lengthens `timeout` for an answer from `peer`, whose path alone may be full.
     pub fn scale_peer_timeout(
         &self,
         peer: ReplicaId,
         timeout: Duration,
         now: Timestamp,
     ) -> Duration {
+        self.scale_probe_timeout(peer, timeout, now) + self.get_path_delay(peer) * 2
+    }
+
+    /// Like `scale_peer_timeout`, for a request that `peer` answers after a round with its followers.
+    pub fn scale_request_timeout(
+        &self,
+        peer: ReplicaId,
+        timeout: Duration,
+        now: Timestamp,
+    ) -> Duration {
+        self.scale_peer_timeout(peer, timeout, now) + self.shared_delay * 2
+    }
+
+    /// Lengthens `timeout` for the answers of the quickest majority of `members`.
+    pub fn scale_quorum_timeout(&self, members: &[ReplicaId], timeout: Duration) -> Duration {
+        let timeout = timeout * (1 + self.backoff_steps);
+        if self.path_delays.is_empty() || members.is_empty() {
+            return timeout;
+        }
+        let mut delays: SmallVec<[Duration; 7]> =
+            members.iter().map(|&member| self.get_path_delay(member)).collect();
+        timeout + *delays.select_nth_unstable(members.len() / 2).1 * 3
+    }
+
+    /// A ping bypasses the backlog of its path.
+    fn scale_probe_timeout(&self, peer: ReplicaId, timeout: Duration, now: Timestamp) -> Duration {
         timeout * (1 + count_backoff_steps(self.estimate_round_trip(peer, now)))
+    }
+
+    fn get_path_delay(&self, peer: ReplicaId) -> Duration {
+        self.path_delays.get(&peer).map_or(Duration::ZERO, |delay| delay.network + delay.backlog)
+    }
+
+    /// Returns the delay of a link that several paths share, or zero if it has spare capacity.
+    pub fn get_shared_delay(&self) -> Duration {
+        self.shared_delay
+    }
+
+    /// Replaces the delayed paths. That of a peer that `is_degraded` says nothing about shared links.
+    pub fn set_path_delays(
+        &mut self,
+        delays: Vec<(ReplicaId, PathDelay)>,
+        is_degraded: impl Fn(ReplicaId) -> bool,
+    ) {
+        self.path_delays.clear();
+        self.path_delays.extend(delays);
+        let peers = self.path_delays.keys().filter(|&&peer| !is_degraded(peer));
+        let mut delays = Vec::from_iter(peers.map(|&peer| Reverse(self.get_path_delay(peer))));
+        delays.sort_unstable();
+        self.shared_delay =
+            delays.get(MIN_DELAYED_PATHS - 1).map_or(Duration::ZERO, |delay| delay.0);
     }
 
     fn get_failure_timeout(&self, peer: ReplicaId, now: Timestamp) -> Duration {
@@ -114,7 +172,8 @@ impl PeerMonitor {
     fn estimate_round_trip(&self, peer: ReplicaId, now: Timestamp) -> Duration {
         let round_trip = self.peers.get(&peer).and_then(|state| state.get_recent_round_trip(now));
         let round_trip = round_trip.filter(|&round_trip| round_trip <= MAX_QUEUE_DELAY);
-        self.median_round_trip.max(round_trip.unwrap_or_default())
+        let network_delay = self.path_delays.get(&peer).map(|delay| delay.network);
+        self.median_round_trip.max(round_trip.max(network_delay).unwrap_or_default())
     }
 
     /// True if the round trips to most peers are long, as when this node's inbound link is full.
@@ -163,8 +222,9 @@ impl PeerMonitor {
 
     /// Like `start_probe`, but other answers do not replace the ping, and its loss raises no suspicion.
     pub fn start_health_check(&mut self, peer: ReplicaId, now: Timestamp) -> bool {
+        let interval = HEALTH_CHECK_INTERVAL + MAX_PROBE_PAUSE.min(self.get_path_delay(peer) * 4);
         let state = self.peers.entry(peer).or_default();
-        let is_due = !is_within(state.health_checked_at, now, HEALTH_CHECK_INTERVAL);
+        let is_due = !is_within(state.health_checked_at, now, interval);
         if is_due {
             state.health_checked_at = Some(now);
         }
@@ -172,8 +232,9 @@ impl PeerMonitor {
     }
 
     pub fn record_answer(&mut self, peer: ReplicaId, now: Timestamp) {
-        let usual_delay = self.scale_timeout(SUSPICION_TIMEOUT);
+        let usual_delay = SUSPICION_TIMEOUT * (1 + self.backoff_steps);
         let peer_count = self.peers.len().max(1) as u32;
+        let path_delay = self.get_path_delay(peer);
         let was_lost = self.loss_times.remove(&peer).is_some();
         let state = self.peers.entry(peer).or_default();
         let delay = state.get_unanswered(now).map_or(Duration::ZERO, |(first, _)| now - first);
@@ -184,7 +245,7 @@ impl PeerMonitor {
             self.recovery_time.try_charge_cost(now, cost, MAX_RECOVERY_TIME);
         }
         let pause = if delay < usual_delay || has_recovered {
-            PROBE_INTERVAL
+            PROBE_INTERVAL + path_delay * 2
         } else {
             delay * PAUSE_PER_ANSWER_DELAY
         };
@@ -222,7 +283,7 @@ impl PeerMonitor {
 
     /// True if `peer` has answered so recently that no other node can have found it to be down.
     pub fn has_just_answered(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.has_answered_within(peer, now, self.scale_peer_timeout(peer, SUSPICION_TIMEOUT, now))
+        self.has_answered_within(peer, now, self.scale_probe_timeout(peer, SUSPICION_TIMEOUT, now))
     }
 
     fn has_answered_within(&self, peer: ReplicaId, now: Timestamp, duration: Duration) -> bool {
@@ -235,11 +296,12 @@ impl PeerMonitor {
 
     /// Returns the end of the pause that follows a slow answer from `peer`, while it lasts.
     pub fn get_congestion_end(&self, peer: ReplicaId, now: Timestamp) -> Option<Timestamp> {
-        Some(self.peers.get(&peer)?.paused_until).filter(|&time| time > now + PROBE_INTERVAL)
+        Some(self.peers.get(&peer)?.paused_until)
+            .filter(|&time| time > now + PROBE_INTERVAL && !self.path_delays.contains_key(&peer))
     }
 
     pub fn is_suspected(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.get_silence(peer, now) >= self.scale_peer_timeout(peer, SUSPICION_TIMEOUT, now)
+        self.get_silence(peer, now) >= self.scale_probe_timeout(peer, SUSPICION_TIMEOUT, now)
     }
 
     pub fn has_failed(&self, peer: ReplicaId, now: Timestamp) -> bool {

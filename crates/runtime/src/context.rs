@@ -8,7 +8,8 @@ use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{MAX_UNFRAGMENTED_BYTES, SendError, Transport};
 use cellswarm_types::{
     CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord,
-    PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunStatus, SwarmTime, Timestamp,
+    PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunStatus, SwarmTime,
+    Timestamp,
 };
 
 use crate::disk::DiskQueue;
@@ -157,6 +158,10 @@ impl<E: Engine> Environment for Context<E> {
 
     fn cancel_deferred_transfer(&mut self, peer: ReplicaId, transfer_key: u64) -> bool {
         self.transport.cancel_deferred_transfer(self.local.now, peer, transfer_key)
+    }
+
+    fn list_delayed_paths(&mut self) -> Vec<(ReplicaId, PathDelay)> {
+        self.transport.list_delayed_paths(self.local.now)
     }
 
     fn get_queue_delay(&self) -> Duration {

@@ -57,8 +57,13 @@ impl DirectNetwork {
         let (Self { transports, policy, datagram }, now) = (self, Timestamp(0));
         let has_packet = transports[source].poll_transmit(now, datagram, policy).is_some();
         if has_packet {
-            let received =
-                transports[destination].handle_datagram(now, get_address(source), datagram, policy);
+            let received = transports[destination].handle_datagram(
+                now,
+                now,
+                get_address(source),
+                datagram,
+                policy,
+            );
             std::hint::black_box(received.map(Iterator::count));
         }
         has_packet

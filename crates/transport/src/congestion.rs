@@ -2,7 +2,7 @@
 //!
 //! Each receiver has one fixed window per priority, which its current senders share equally. That
 //! bounds the queue in front of its link without knowledge of the link rate, and random loss does
-//! not reduce throughput. The background window also shrinks as queueing delay rises.
+//! not reduce throughput. A link that several receivers share is left to [`crate::path`].
 //! See journal/transport.md.
 
 use std::time::Duration;
@@ -14,7 +14,6 @@ const FOREGROUND_WINDOW: f32 = 32.0;
 /// Two fragments in flight let an ack reveal a loss before the probe timeout.
 const MIN_FOREGROUND_WINDOW: f32 = 2.0;
 const BACKGROUND_WINDOW: f32 = 8.0;
-const BACKGROUND_DELAY_TARGET: Duration = Duration::from_millis(5);
 /// Assumed until the first ack reports the actual count.
 const INITIAL_SENDER_COUNT: u16 = 4;
 const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -24,7 +23,6 @@ const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 struct RoundTrip {
-    minimum: Duration,
     smoothed: Duration,
     deviation: Duration,
 }
@@ -39,10 +37,8 @@ pub struct CongestionController {
 impl CongestionController {
     pub fn record_round_trip(&mut self, sample: Duration) {
         self.round_trip = Some(match self.round_trip {
-            None => RoundTrip { minimum: sample, smoothed: sample, deviation: sample / 2 },
-            Some(RoundTrip { minimum, smoothed, deviation }) => RoundTrip {
-                // The minimum rises slowly, so that it follows a permanent change of the path.
-                minimum: sample.min(minimum + Duration::from_micros(1)),
+            None => RoundTrip { smoothed: sample, deviation: sample / 2 },
+            Some(RoundTrip { smoothed, deviation }) => RoundTrip {
                 smoothed: (smoothed * 7 + sample) / 8,
                 deviation: (deviation * 3 + smoothed.abs_diff(sample)) / 4,
             },
@@ -72,10 +68,6 @@ impl CongestionController {
         if priority != Priority::Background {
             return MIN_FOREGROUND_WINDOW.max(FOREGROUND_WINDOW / sender_count);
         }
-        let delay_factor = self.round_trip.map_or(1.0, |round_trip| {
-            let queue_delay = round_trip.smoothed.saturating_sub(round_trip.minimum);
-            BACKGROUND_DELAY_TARGET.div_duration_f32(queue_delay.max(BACKGROUND_DELAY_TARGET))
-        });
-        BACKGROUND_WINDOW * delay_factor / sender_count
+        BACKGROUND_WINDOW / sender_count
     }
 }

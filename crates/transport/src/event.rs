@@ -62,6 +62,8 @@ pub struct Statistics {
     pub dropped_messages: u64,
     pub retransmitted_fragments: u64,
     pub abandoned_transfers: u64,
+    /// How often the MTU of a path has been lowered.
+    pub mtu_reductions: u64,
     pub established_sessions: u64,
     /// All `HandshakeFailed` events, including those of the next two counters.
     pub failed_handshakes: u64,

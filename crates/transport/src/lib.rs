@@ -14,7 +14,10 @@ mod congestion;
 mod event;
 mod key;
 mod message_queue;
+mod mtu;
 mod noise;
+mod pacer;
+mod path;
 mod peer;
 mod quota;
 mod reassembly;
@@ -32,8 +35,10 @@ pub use key::{InvalidSwarmKey, SwarmKey};
 pub use transport::{HandshakePolicy, Received, Transport};
 pub use wire::{
     MAX_DATAGRAM_BYTES, MAX_HANDSHAKE_PAYLOAD_BYTES, MAX_MESSAGE_BYTES, MAX_UNFRAGMENTED_BYTES,
-    WIRE_VERSION,
+    MIN_DATAGRAM_BYTES, WIRE_VERSION,
 };
 
+const PRIORITY_COUNT: usize = 4;
 /// Highest first. Per-priority arrays are indexed by `priority as usize`.
-const PRIORITIES: [Priority; 3] = [Priority::Control, Priority::Live, Priority::Background];
+const PRIORITIES: [Priority; PRIORITY_COUNT] =
+    [Priority::Probe, Priority::Control, Priority::Live, Priority::Background];

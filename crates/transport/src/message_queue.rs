@@ -4,23 +4,22 @@
 //! pool, so queueing allocates nothing in steady state and an idle peer holds no buffer.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
+use cellswarm_types::flow_control::MAX_MESSAGE_AGE;
 use cellswarm_types::{Charge, Priority, Quota, Timestamp};
 
+use crate::PRIORITY_COUNT;
 use crate::quota::reduce_limit;
 use crate::wire::{Frame, MAX_FRAMES_BYTES, MAX_MESSAGE_HEADER_BYTES};
 
-/// Callers have retransmitted or given up on a message of this age.
-const MAX_MESSAGE_AGE: Duration = Duration::from_secs(1);
 /// The limit of batches over all peers, by priority.
-const BATCH_LIMITS: [usize; 3] = [1536, 1536, 512];
+const BATCH_LIMITS: [usize; PRIORITY_COUNT] = [1536, 1536, 1536, 512];
 const MAX_POOLED_BUFFERS: usize = 128;
 
 #[derive(Default)]
 pub struct BatchPool {
     buffers: Vec<Vec<u8>>,
-    quotas: [Quota; 3],
+    quotas: [Quota; PRIORITY_COUNT],
 }
 
 struct Batch {
@@ -33,8 +32,8 @@ struct Batch {
 
 impl Batch {
     /// The age condition makes a batch expire even if messages keep arriving.
-    fn can_append(&self, now: Timestamp, message: &[u8]) -> bool {
-        self.frames.len() + MAX_MESSAGE_HEADER_BYTES + message.len() <= MAX_FRAMES_BYTES
+    fn can_append(&self, now: Timestamp, message: &[u8], max_frames_bytes: usize) -> bool {
+        self.frames.len() + MAX_MESSAGE_HEADER_BYTES + message.len() <= max_frames_bytes
             && now - self.first_queued_at < MAX_MESSAGE_AGE / 4
     }
 }
@@ -49,15 +48,28 @@ impl MessageQueue {
         self.batches.is_empty()
     }
 
+    pub fn has_full_batch(&self) -> bool {
+        self.batches.len() > 1
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.batches.iter().map(|batch| batch.frames.len()).sum()
+    }
+
     /// Returns `None` if this queue or `pool` is full.
     pub fn push_message(
         &mut self,
         now: Timestamp,
         priority: Priority,
         message: &[u8],
+        max_frames_bytes: usize,
         pool: &mut BatchPool,
     ) -> Option<()> {
-        if !self.batches.back().is_some_and(|batch| batch.can_append(now, message)) {
+        if !self
+            .batches
+            .back()
+            .is_some_and(|batch| batch.can_append(now, message, max_frames_bytes))
+        {
             let (backlog, limit) = (self.batches.len(), BATCH_LIMITS[priority as usize]);
             if backlog == 0 {
                 self.batches.reserve_exact(1);
@@ -104,6 +116,17 @@ impl MessageQueue {
     /// Returns the number of messages dropped.
     pub fn drop_all_messages(&mut self) -> u64 {
         self.drop_batches_while(|_| true)
+    }
+
+    /// Drops the batches that are longer than `max_frames_bytes`, and returns their message count.
+    pub fn limit_batch_length(&mut self, max_frames_bytes: usize) -> u64 {
+        let mut message_count = 0;
+        self.batches.retain(|batch| {
+            let is_too_long = batch.frames.len() > max_frames_bytes;
+            message_count += if is_too_long { batch.message_count } else { 0 };
+            !is_too_long
+        });
+        message_count
     }
 
     fn drop_batches_while(&mut self, predicate: impl Fn(&mut Batch) -> bool) -> u64 {

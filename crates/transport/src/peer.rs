@@ -8,15 +8,20 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cellswarm_types::{Priority, ReplicaId, Timestamp};
+use cellswarm_types::{PathDelay, Priority, ReplicaId, Timestamp};
 
 use crate::message_queue::{BatchPool, MessageQueue};
+use crate::mtu::MtuDiscovery;
+use crate::path::{Path, QueuedBytes};
 use crate::reassembly::Reassembler;
 use crate::scheduler::{ScheduleEntry, Scheduler};
 use crate::session::Session;
 use crate::transfer::TransferSender;
-use crate::wire::{Frame, HandshakeId, MAX_FRAMES_BYTES, SessionIndex};
-use crate::{PRIORITIES, Statistics};
+use crate::wire::{
+    Frame, HandshakeId, MTU_ACK_BYTES, MtuAck, MtuProbe, REPORT_BYTES, Report, SessionIndex,
+    TAG_BYTES, get_fragment_capacity, get_frame_capacity,
+};
+use crate::{PRIORITIES, PRIORITY_COUNT, Statistics};
 
 /// For this long, the source of an authentic packet overrides the caller's address.
 const OBSERVED_ADDRESS_LIFETIME: Duration = Duration::from_secs(3);
@@ -46,6 +51,11 @@ impl Channel {
         !self.messages.is_empty() || self.sender.as_ref().is_some_and(|sender| !sender.is_empty())
     }
 
+    fn has_full_packet(&self) -> bool {
+        self.messages.has_full_batch()
+            || self.sender.as_ref().is_some_and(|sender| !sender.is_empty())
+    }
+
     fn get_fragment_send_time(&self) -> Option<Timestamp> {
         self.sender.as_ref()?.get_send_time()
     }
@@ -72,7 +82,9 @@ pub struct Peer {
     pub is_confirmation_due: bool,
     pub handshake_id: Option<HandshakeId>,
     pub earliest_handshake_at: Timestamp,
-    pub channels: [Channel; 3],
+    pub channels: [Channel; PRIORITY_COUNT],
+    pub path: Path,
+    pub mtu: MtuDiscovery,
     pub schedule: ScheduleEntry,
 }
 
@@ -94,6 +106,8 @@ impl Peer {
             handshake_id: None,
             earliest_handshake_at: Timestamp::default(),
             channels: Default::default(),
+            path: Path::default(),
+            mtu: MtuDiscovery::default(),
             schedule: ScheduleEntry::default(),
         }
     }
@@ -131,26 +145,101 @@ impl Peer {
         (is_needed && self.handshake_id.is_none()).then_some(self.earliest_handshake_at)
     }
 
-    /// Returns when this peer has a packet to send at `priority`. Handshakes and acks are `Control`.
+    /// Returns when this peer has a packet to send at `priority`. Handshakes and acks are `Probe`.
     pub fn get_send_time(&self, now: Timestamp, priority: Priority) -> Option<Timestamp> {
-        let is_control = priority == Priority::Control;
-        let handshake_time = if is_control { self.get_handshake_time() } else { None };
+        let is_probe = priority == Priority::Probe;
+        let handshake_time = if is_probe { self.get_handshake_time() } else { None };
         if !self.has_usable_session() {
             return handshake_time;
         }
         let channel = &self.channels[priority as usize];
-        if !channel.messages.is_empty() || is_control && self.is_ack_due() {
-            return Some(now);
-        }
-        channel.get_fragment_send_time().into_iter().chain(handshake_time).min()
+        let time = if !channel.messages.is_empty() || is_probe && self.is_ack_due() {
+            now
+        } else {
+            let mtu_time =
+                if priority == Priority::Control { self.mtu.get_probe_time() } else { None };
+            [channel.get_fragment_send_time(), handshake_time, mtu_time]
+                .into_iter()
+                .flatten()
+                .min()?
+        };
+        Some(time.max(self.get_paced_time(now, priority)))
     }
 
     fn is_ack_due(&self) -> bool {
         let mut reassemblers = self.channels.iter().flat_map(|channel| &channel.reassembler);
-        self.is_confirmation_due || reassemblers.any(|entry| entry.pending_ack.is_some())
+        self.is_confirmation_due
+            || self.mtu.is_probe_ack_due
+            || reassemblers.any(|entry| entry.pending_ack.is_some())
     }
 
-    /// Appends acks, then the frames of `priority`, then whatever else fits.
+    /// Counts the bytes of the unfragmented messages that wait for the foreground pacer.
+    fn count_paced_bytes(&self) -> usize {
+        let channels = &self.channels[Priority::Control as usize..=Priority::Live as usize];
+        channels.iter().map(|channel| channel.messages.count_bytes()).sum()
+    }
+
+    /// Returns when the path may take the next packet of `priority`.
+    fn get_paced_time(&self, now: Timestamp, priority: Priority) -> Timestamp {
+        let is_full = self.channels[priority as usize].has_full_packet();
+        self.path.get_send_time(now, priority, is_full)
+    }
+
+    pub fn handle_report(&mut self, arrived_at: Timestamp, report: Report) {
+        let Channel { messages, sender, .. } = &self.channels[Priority::Background as usize];
+        let transfer_bytes =
+            sender.as_ref().map_or(0, |sender| sender.count_unacknowledged_bytes());
+        let background = messages.count_bytes() + transfer_bytes;
+        let queued = QueuedBytes { foreground: self.count_paced_bytes(), background };
+        self.path.handle_report(arrived_at, report, queued);
+    }
+
+    pub fn get_path_delay(&self, now: Timestamp) -> Option<PathDelay> {
+        self.path.get_delay(now, self.count_paced_bytes())
+    }
+
+    /// Appends an MTU probe and returns true, if one is due. It must be the only frame.
+    pub fn write_mtu_probe(&mut self, now: Timestamp, packet: &mut Vec<u8>) -> bool {
+        let may_send = self.get_paced_time(now, Priority::Control) <= now;
+        let probe = may_send.then(|| self.mtu.poll_probe(now)).flatten();
+        let Some((id, datagram_bytes)) = probe else { return false };
+        let unpadded_bytes = packet.len() + MtuProbe::UNPADDED_BYTES + TAG_BYTES;
+        let padding_bytes = datagram_bytes.saturating_sub(unpadded_bytes) as u16;
+        Frame::MtuProbe(MtuProbe { id, padding_bytes }).encode_into(packet);
+        true
+    }
+
+    /// Appends what this node has observed of the path, as far as that is due and fits.
+    pub fn write_feedback(&mut self, now: Timestamp, packet: &mut Vec<u8>) {
+        let max_length = self.mtu.get_max_datagram_bytes() - TAG_BYTES;
+        if packet.len() + REPORT_BYTES <= max_length && self.path.is_report_due(now) {
+            let report = self.path.create_report(now, self.count_paced_bytes());
+            Frame::Report(report).encode_into(packet);
+        }
+        if packet.len() + MTU_ACK_BYTES <= max_length
+            && let Some(ack) = self.mtu.take_confirmation()
+        {
+            Frame::MtuAck(ack).encode_into(packet);
+        }
+    }
+
+    pub fn handle_mtu_ack(&mut self, now: Timestamp, ack: MtuAck, statistics: &mut Statistics) {
+        let previous_bytes = self.mtu.get_max_datagram_bytes();
+        self.mtu.handle_ack(now, ack);
+        let max_bytes = self.mtu.get_max_datagram_bytes();
+        if max_bytes < previous_bytes {
+            statistics.mtu_reductions += 1;
+            for channel in &mut self.channels {
+                statistics.dropped_messages +=
+                    channel.messages.limit_batch_length(get_frame_capacity(max_bytes));
+                if let Some(sender) = &mut channel.sender {
+                    sender.limit_fragment_length(get_fragment_capacity(max_bytes));
+                }
+            }
+        }
+    }
+
+    /// Appends acks, then the frames of `priority`, then whatever else fits and may be sent.
     pub fn write_frames(
         &mut self,
         now: Timestamp,
@@ -160,14 +249,20 @@ impl Peer {
         scheduler: &mut Scheduler,
         statistics: &mut Statistics,
     ) {
-        let max_length = packet.len() + MAX_FRAMES_BYTES;
+        let max_length = packet.len() + get_frame_capacity(self.mtu.get_max_datagram_bytes());
         let reassemblers = self.channels.iter_mut().flat_map(|channel| &mut channel.reassembler);
         for ack in reassemblers.filter_map(|reassembler| reassembler.pending_ack.take()) {
             Frame::Ack(ack).encode_into(packet);
         }
+        if let Some(ack) = self.mtu.take_probe_ack() {
+            Frame::MtuAck(ack).encode_into(packet);
+        }
         // Background data never lengthens a packet of a higher priority.
         let lowest_priority = priority.max(Priority::Live);
         for &priority in &PRIORITIES[priority as usize..=lowest_priority as usize] {
+            if self.get_paced_time(now, priority) > now {
+                continue;
+            }
             let channel = &mut self.channels[priority as usize];
             statistics.dropped_messages += channel.messages.drop_stale_messages(now);
             let initial_length = packet.len();

@@ -3,6 +3,8 @@
 use cellswarm_types::memory::TRANSFER_BYTES;
 use cellswarm_types::{Charge, Priority, Quota};
 
+use crate::PRIORITY_COUNT;
+
 /// Returns the part of `limit` that a queue with `backlog` may fill, so that the long queues of
 /// unreachable peers leave capacity for all other peers.
 pub fn reduce_limit(limit: usize, backlog: usize) -> usize {
@@ -10,8 +12,8 @@ pub fn reduce_limit(limit: usize, backlog: usize) -> usize {
 }
 
 /// The limit of shared memory by priority, so that a lower priority cannot exhaust it.
-const SHARED_BYTE_LIMITS: [usize; 3] =
-    [TRANSFER_BYTES, TRANSFER_BYTES / 7 * 6, TRANSFER_BYTES / 7 * 3];
+const SHARED_BYTE_LIMITS: [usize; PRIORITY_COUNT] =
+    [TRANSFER_BYTES, TRANSFER_BYTES, TRANSFER_BYTES / 7 * 6, TRANSFER_BYTES / 7 * 3];
 const MIN_OVERSIZED_BYTES: usize = 1 << 20;
 
 /// The memory of fragmented messages in one direction: a shared part and one oversized message.

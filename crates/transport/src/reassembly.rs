@@ -13,15 +13,16 @@ use std::time::Duration;
 
 use cellswarm_types::{Charge, Priority, Quota, Timestamp};
 
+use crate::PRIORITY_COUNT;
 use crate::quota::TransferMemory;
 use crate::sequence_window::SequenceWindow;
 use crate::transfer::SILENCE_TIMEOUT;
-use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, needs_admission};
+use crate::wire::{Ack, Deferral, FragmentHeader, needs_admission};
 
 /// Longer than the sender's timeout, so that no active transfer loses acknowledged fragments.
 const REASSEMBLY_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(Duration::from_secs(1));
 /// By priority.
-const MAX_ADMITTED_MESSAGES: [usize; 3] = [8, 8, 4];
+const MAX_ADMITTED_MESSAGES: [usize; PRIORITY_COUNT] = [8, 8, 8, 4];
 /// The messages of a sender that is silent for this long stop counting as admitted.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Deferred senders retry in turn, with an empty fragment. That uses 4% of a 10 Mbit/s link.
@@ -43,12 +44,12 @@ struct Ticket {
 pub struct ReassemblyResources {
     pub memory: TransferMemory,
     /// The number of peers with an incomplete message, by priority.
-    sender_counts: [Quota; 3],
-    admitted_messages: [Quota; 3],
+    sender_counts: [Quota; PRIORITY_COUNT],
+    admitted_messages: [Quota; PRIORITY_COUNT],
     /// The latest retry time given to a deferred sender, by priority.
-    last_retry_times: [Timestamp; 3],
+    last_retry_times: [Timestamp; PRIORITY_COUNT],
     /// By priority. Each peer has at most one.
-    tickets: [BTreeSet<Ticket>; 3],
+    tickets: [BTreeSet<Ticket>; PRIORITY_COUNT],
 }
 
 impl ReassemblyResources {
@@ -87,10 +88,20 @@ impl ReassemblyResources {
 struct PartialMessage {
     transfer_id: u64,
     message: Vec<u8>,
+    fragment_bytes: u16,
     is_received: Vec<bool>,
     missing_count: usize,
     _memory: Charge,
     admission: Option<Charge>,
+}
+
+impl PartialMessage {
+    /// Marks all data as missing, in fragments of `fragment_bytes`.
+    fn reset_progress(&mut self, fragment_bytes: u16) {
+        self.fragment_bytes = fragment_bytes;
+        self.missing_count = self.message.len().div_ceil(fragment_bytes.into());
+        self.is_received = vec![false; self.missing_count];
+    }
 }
 
 #[derive(Default)]
@@ -178,7 +189,12 @@ impl Reassembler {
         if partial.message.len() != header.message_bytes as usize {
             return Err(Deferred);
         }
-        if let Some(data_index) = header.index.checked_sub(1)
+        if header.fragment_bytes < partial.fragment_bytes {
+            partial.reset_progress(header.fragment_bytes);
+        }
+        // A longer fragment is from before the sender started again, and it ignores the ack.
+        if header.fragment_bytes == partial.fragment_bytes
+            && let Some(data_index) = header.index.checked_sub(1)
             && !std::mem::replace(&mut partial.is_received[usize::from(data_index)], true)
         {
             partial.message[header.get_range()].copy_from_slice(data);
@@ -196,8 +212,6 @@ impl Reassembler {
         resources: &mut ReassemblyResources,
     ) -> Option<usize> {
         let message_bytes = header.message_bytes as usize;
-        let fragment_count = message_bytes.div_ceil(FRAGMENT_BYTES);
-
         let admission = if needs_admission(header.priority, message_bytes) {
             let admission = resources.try_admit_message(now, header, self.ticket)?;
             self.ticket = None;
@@ -205,14 +219,17 @@ impl Reassembler {
         } else {
             None
         };
-        self.partial_messages.push(PartialMessage {
+        let mut partial = PartialMessage {
             _memory: resources.memory.try_reserve(message_bytes, 0, header.priority)?,
             admission,
             transfer_id: header.transfer_id,
             message: vec![0; message_bytes],
-            is_received: vec![false; fragment_count],
-            missing_count: fragment_count,
-        });
+            fragment_bytes: 0,
+            is_received: Vec::new(),
+            missing_count: 0,
+        };
+        partial.reset_progress(header.fragment_bytes);
+        self.partial_messages.push(partial);
         Some(self.partial_messages.len() - 1)
     }
 

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use cellswarm_types::{Priority, ReplicaId, Timestamp};
 
-use crate::PRIORITIES;
 use crate::peer::Peer;
 use crate::wire::HandshakeId;
+use crate::{PRIORITIES, PRIORITY_COUNT};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
@@ -25,14 +25,14 @@ pub enum Timer {
 /// Records which entries the scheduler has for one peer.
 #[derive(Default)]
 pub struct ScheduleEntry {
-    pub is_ready: [bool; 3],
+    pub is_ready: [bool; PRIORITY_COUNT],
     pub timer_at: Option<Timestamp>,
 }
 
 #[derive(Default)]
 pub struct Scheduler {
     /// By priority: each peer that has a packet to send, and since when it has waited.
-    ready_peers: [VecDeque<(ReplicaId, Timestamp)>; 3],
+    ready_peers: [VecDeque<(ReplicaId, Timestamp)>; PRIORITY_COUNT],
     timers: BTreeSet<(Timestamp, Timer)>,
     /// Since when live traffic has been waiting without interruption.
     live_backlog_since: Option<Timestamp>,

@@ -27,8 +27,8 @@ pub struct Session {
 pub struct Plaintext<'a> {
     pub watermark: u64,
     pub frames: &'a [u8],
-    /// False if a later packet of this session arrived first.
-    pub is_newest: bool,
+    /// How many packets are missing directly before this one. Negative if a later one arrived first.
+    pub skipped_count: i16,
 }
 
 pub enum DecryptError {
@@ -88,7 +88,7 @@ impl Session {
         }
         let offset = decode_next(&mut frames).map_err(|_| DecryptError::NotAuthentic)?;
         let watermark = self.remote_initial_watermark.wrapping_add(offset);
-        Ok(Plaintext { watermark, frames, is_newest: difference >= 0 })
+        Ok(Plaintext { watermark, frames, skipped_count: difference })
     }
 }
 

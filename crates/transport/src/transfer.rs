@@ -14,7 +14,7 @@ use crate::Statistics;
 use crate::congestion::CongestionController;
 use crate::quota::TransferMemory;
 use crate::sequence_window::SequenceWindow;
-use crate::wire::{Ack, Deferral, FRAGMENT_BYTES, FragmentHeader, Frame, needs_admission};
+use crate::wire::{Ack, Deferral, FragmentHeader, Frame, needs_admission};
 
 /// All transfers are abandoned after this time without an ack.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -32,6 +32,9 @@ struct Transfer {
     key: u64,
     message: Box<[u8]>,
     queued_at: Timestamp,
+    fragment_bytes: usize,
+    /// The receiver may have delivered the message.
+    was_sent_in_full: bool,
     is_acknowledged: Vec<bool>,
     unacknowledged_count: usize,
     first_unsent_index: u16,
@@ -66,7 +69,7 @@ impl Transfer {
 
     /// Marks all fragments as unsent.
     fn reset_progress(&mut self, awaits_admission: bool) {
-        self.unacknowledged_count = 1 + self.message.len().div_ceil(FRAGMENT_BYTES);
+        self.unacknowledged_count = 1 + self.message.len().div_ceil(self.fragment_bytes);
         self.is_acknowledged = vec![false; self.unacknowledged_count];
         self.first_unsent_index = 0;
         self.lost_indexes.clear();
@@ -163,7 +166,10 @@ impl TransferSender {
     }
 
     pub fn count_unacknowledged_bytes(&self) -> usize {
-        self.transfers.iter().map(|transfer| transfer.unacknowledged_count * FRAGMENT_BYTES).sum()
+        self.transfers
+            .iter()
+            .map(|transfer| transfer.unacknowledged_count * transfer.fragment_bytes)
+            .sum()
     }
 
     /// Returns `None` if this queue or `memory` is full.
@@ -172,6 +178,7 @@ impl TransferSender {
         now: Timestamp,
         key: u64,
         message: &[u8],
+        fragment_bytes: usize,
         memory: &TransferMemory,
     ) -> Option<()> {
         let lengths = self.transfers.iter().map(|transfer| transfer.message.len());
@@ -189,6 +196,8 @@ impl TransferSender {
             key,
             message: message.into(),
             queued_at: now,
+            fragment_bytes,
+            was_sent_in_full: false,
             is_acknowledged: Vec::new(),
             unacknowledged_count: 0,
             first_unsent_index: 0,
@@ -246,6 +255,7 @@ impl TransferSender {
             transfer_id: transfer.id,
             oldest_offset: (transfer.id - self.transfers[0].id) as u8,
             message_bytes: transfer.message.len() as u32,
+            fragment_bytes: transfer.fragment_bytes as u16,
             index: transfer.get_next_index()?,
         })
     }
@@ -270,6 +280,8 @@ impl TransferSender {
             return None;
         }
         transfer.first_unsent_index += 1;
+        transfer.was_sent_in_full |=
+            usize::from(transfer.first_unsent_index) == transfer.is_acknowledged.len();
         (header.index == 1).then_some(transfer.queued_at)
     }
 
@@ -370,13 +382,23 @@ impl TransferSender {
     /// full may have been delivered, so it is abandoned. Returns the number abandoned.
     pub fn restart_transfers(&mut self) -> u64 {
         self.transmissions.clear();
-        let abandoned_count = self.remove_transfers(|transfer| {
-            usize::from(transfer.first_unsent_index) == transfer.is_acknowledged.len()
-        });
+        let abandoned_count = self.remove_transfers(|transfer| transfer.was_sent_in_full);
         for transfer in &mut self.transfers {
             transfer.reset_progress(needs_admission(self.priority, transfer.message.len()));
         }
         abandoned_count
+    }
+
+    /// Restarts each transfer whose fragments are longer than `max_fragment_bytes`. It keeps its ID,
+    /// so a receiver that has delivered it ignores it.
+    pub fn limit_fragment_length(&mut self, max_fragment_bytes: usize) {
+        for transfer in &mut self.transfers {
+            if transfer.fragment_bytes > max_fragment_bytes {
+                transfer.fragment_bytes = max_fragment_bytes;
+                transfer.reset_progress(needs_admission(self.priority, transfer.message.len()));
+                self.transmissions.retain(|sent| sent.transfer_id != transfer.id);
+            }
+        }
     }
 
     fn remove_transfers(&mut self, predicate: impl Fn(&Transfer) -> bool) -> u64 {

@@ -5,10 +5,10 @@ mod receive;
 mod send;
 mod sessions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use cellswarm_types::{RateBucket, ReplicaId, Timestamp};
+use cellswarm_types::{PathDelay, PathStatistics, RateBucket, ReplicaId, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
@@ -56,6 +56,8 @@ pub struct Transport {
     rng: StdRng,
     watermark: u64,
     peers: FxHashMap<ReplicaId, Box<Peer>>,
+    /// The peers whose path had a delay at its last report.
+    delayed_peers: BTreeSet<ReplicaId>,
     session_table: SessionTable,
     initiators: FxHashMap<HandshakeId, Box<Initiator>>,
     scheduler: Scheduler,
@@ -80,6 +82,7 @@ impl Transport {
             rng: StdRng::from_seed(seed),
             watermark: 0,
             peers: FxHashMap::default(),
+            delayed_peers: BTreeSet::new(),
             session_table: SessionTable::default(),
             initiators: FxHashMap::default(),
             scheduler: Scheduler::default(),
@@ -106,6 +109,7 @@ impl Transport {
     pub fn remove_peer(&mut self, peer: ReplicaId) {
         self.disconnect_peer(peer);
         self.peers.remove(&peer);
+        self.delayed_peers.remove(&peer);
     }
 
     /// Sets the value that each later packet carries.
@@ -135,6 +139,25 @@ impl Transport {
 
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    /// Returns `None` unless packets have recently passed in both directions.
+    pub fn get_path_statistics(&self, now: Timestamp, peer: ReplicaId) -> Option<PathStatistics> {
+        let Peer { path, mtu, .. } = &**self.peers.get(&peer)?;
+        let (round_trip, loss_ratio) = path.get_measurements(now)?;
+        let max_datagram_bytes = mtu.get_max_datagram_bytes();
+        Some(PathStatistics { round_trip, loss_ratio, max_datagram_bytes })
+    }
+
+    /// Returns the peers whose paths have no spare capacity, in ascending order.
+    pub fn list_delayed_paths(&mut self, now: Timestamp) -> Vec<(ReplicaId, PathDelay)> {
+        let mut paths = Vec::new();
+        self.delayed_peers.retain(|id| {
+            let delay = self.peers.get(id).and_then(|peer| peer.get_path_delay(now));
+            paths.extend(delay.map(|delay| (*id, delay)));
+            delay.is_some()
+        });
+        paths
     }
 
     pub fn get_statistics(&self) -> Statistics {

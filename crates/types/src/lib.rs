@@ -11,6 +11,7 @@ mod delta;
 mod error;
 mod event;
 mod failure;
+pub mod flow_control;
 mod handler;
 mod histogram;
 mod identifier;

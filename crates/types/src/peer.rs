@@ -1,16 +1,39 @@
 //! What the protocol knows about other nodes and the links to them.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// The order in which queued messages use a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
-    /// Probes, gossip and votes: small, and never delayed by other traffic.
+    /// Tests whether a peer is alive. Congestion control never delays it, so its sender must limit it.
+    Probe,
+    /// Gossip, elections and votes: small, and sent before other traffic.
     Control,
     /// Traffic that a client is waiting for.
     Live,
     /// Repair, catch-up, code distribution and backup: paced below the other classes.
     Background,
+}
+
+/// What the transport has recently measured on the path to a peer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PathStatistics {
+    /// Between the two sockets, so without the wait for either CPU.
+    pub round_trip: Duration,
+    /// Of the packets to the peer.
+    pub loss_ratio: f32,
+    pub max_datagram_bytes: usize,
+}
+
+/// What congestion adds to a round trip to a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PathDelay {
+    /// In the queues of the network.
+    pub network: Duration,
+    /// In the paced queues of both nodes, which probes bypass.
+    pub backlog: Duration,
 }
 
 /// The gossiped state of a replica ID. It decides what to try, never what is true.

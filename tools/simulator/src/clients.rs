@@ -87,6 +87,10 @@ impl Clients {
         self.pending.values().any(|attempts| !attempts.is_empty())
     }
 
+    pub fn count_pending_attempts(&self) -> usize {
+        self.pending.values().map(BTreeMap::len).sum()
+    }
+
     pub fn get_next_time(&self) -> Option<Timestamp> {
         self.tasks.first_key_value().map(|(&(time, _), _)| time)
     }

@@ -341,10 +341,20 @@ impl Membership {
             return 0;
         }
         let (swarm_time, catalog_version) = (self.swarm_time, self.catalog_version);
+        let is_probe = matches!(
+            body,
+            Body::Ping { .. }
+                | Body::Ack { .. }
+                | Body::IndirectPing { .. }
+                | Body::IndirectAck { .. }
+        );
         let message = codec::encode(&Message { swarm_time, catalog_version, body });
         let byte_count = message.len();
-        let priority =
-            if byte_count > MAX_GOSSIP_BYTES { Priority::Live } else { Priority::Control };
+        let priority = match byte_count {
+            _ if is_probe => Priority::Probe,
+            ..=MAX_GOSSIP_BYTES => Priority::Control,
+            _ => Priority::Live,
+        };
         self.statistics.sent_message_count += 1;
         self.statistics.sent_byte_count += byte_count as u64;
         self.transmits.push_back(Transmit { destination, priority, message });

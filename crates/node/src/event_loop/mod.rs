@@ -10,6 +10,7 @@ mod shutdown;
 mod subscribers;
 
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -205,7 +206,7 @@ impl EventLoop {
         // Commands that the full queue refuses stay in the runtime until the next storage event.
         let _ = self.storage.submit_commands(self.runtime.get_storage_commands());
         let now = self.to_timestamp(batch_time);
-        port.send_datagrams(context, now, |datagram| self.runtime.poll_transmit(datagram));
+        port.send_datagrams(context, now, |datagram| self.poll_transmit(datagram));
         self.dispatch_events();
         self.deliver_updates(batch_time);
         self.runtime.set_link_saturation(port.was_recently_saturated(now));
@@ -246,19 +247,24 @@ impl EventLoop {
     ) -> bool {
         let now = self.to_timestamp(batch_time);
         loop {
-            let handle_datagram =
-                |source, datagram: &mut [u8]| self.runtime.handle_datagram(source, datagram);
+            let handle_datagram = |arrival_time, source, datagram: &mut [u8]| {
+                self.runtime.handle_datagram(self.to_timestamp(arrival_time), source, datagram)
+            };
             if !port.receive_datagrams(context, now, handle_datagram) {
                 self.socket_drain_time = Instant::now();
                 return false;
             }
-            port.resume_sending(context, now, |datagram| self.runtime.poll_transmit(datagram));
+            port.resume_sending(context, now, |datagram| self.poll_transmit(datagram));
             // An idle node would have woken for the first datagram of this full batch.
             self.runtime.record_input_delay(batch_time - self.socket_drain_time);
             if batch_time.elapsed() > MAX_RECEIVE_DURATION {
                 return true;
             }
         }
+    }
+
+    fn poll_transmit(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        self.runtime.poll_transmit(self.to_timestamp(Instant::now()), datagram)
     }
 
     fn submit_requests(&mut self, batch_time: Instant) {

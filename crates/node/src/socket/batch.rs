@@ -3,48 +3,71 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant, SystemTime};
 
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg, sendmmsg,
+};
+use nix::sys::time::{TimeVal, TimeValLike};
 use smallvec::SmallVec;
 
 const BATCH_CAPACITY: usize = 16;
 /// An Ethernet MTU. A longer datagram is truncated, and then fails authentication.
 const RECEIVE_BUFFER_BYTES: usize = 1500;
+/// The kernel's timestamps are calendar times. A greater age is taken for a step of that clock.
+const MAX_DATAGRAM_AGE: Duration = Duration::from_secs(10);
 
 type BatchVec<T> = SmallVec<[T; BATCH_CAPACITY]>;
 
 pub struct ReceiveBatch {
     buffers: Box<[[u8; RECEIVE_BUFFER_BYTES]; BATCH_CAPACITY]>,
-    sources_and_lengths: BatchVec<(Option<SocketAddr>, usize)>,
+    /// The arrival time, source and length of each datagram.
+    arrivals: BatchVec<(Instant, Option<SocketAddr>, usize)>,
 }
 
 impl ReceiveBatch {
     pub fn new() -> Self {
         let buffers = Box::new([[0; RECEIVE_BUFFER_BYTES]; BATCH_CAPACITY]);
-        Self { buffers, sources_and_lengths: BatchVec::new() }
+        Self { buffers, arrivals: BatchVec::new() }
     }
 
     /// Replaces the contents of the batch with the datagrams that are waiting in `socket`.
     pub fn receive_datagrams(&mut self, socket: &UdpSocket) -> io::Result<()> {
-        self.sources_and_lengths.clear();
-        let mut headers = MultiHeaders::preallocate(BATCH_CAPACITY, None);
+        self.arrivals.clear();
+        let mut headers =
+            MultiHeaders::preallocate(BATCH_CAPACITY, Some(nix::cmsg_space!(TimeVal)));
         let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let messages =
             recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)?;
-        self.sources_and_lengths.extend(
-            messages.map(|message| (message.address.and_then(convert_address), message.bytes)),
-        );
+        let (now, calendar_time) = (Instant::now(), SystemTime::now());
+        self.arrivals.extend(messages.map(|message| {
+            let arrival_time =
+                get_age(&message, calendar_time).and_then(|age| now.checked_sub(age));
+            (arrival_time.unwrap_or(now), message.address.and_then(convert_address), message.bytes)
+        }));
         Ok(())
     }
 
     pub fn is_full(&self) -> bool {
-        self.sources_and_lengths.len() == BATCH_CAPACITY
+        self.arrivals.len() == BATCH_CAPACITY
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
-        let datagrams = self.sources_and_lengths.iter().zip(self.buffers.iter_mut());
-        datagrams.filter_map(|(&(source, length), buffer)| Some((source?, &mut buffer[..length])))
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Instant, SocketAddr, &mut [u8])> {
+        let datagrams = self.arrivals.iter().zip(self.buffers.iter_mut());
+        datagrams.filter_map(|(&(time, source, length), buffer)| {
+            Some((time, source?, &mut buffer[..length]))
+        })
     }
+}
+
+/// Returns how long `message` had waited in the socket at `calendar_time`.
+fn get_age(message: &RecvMsg<SockaddrStorage>, calendar_time: SystemTime) -> Option<Duration> {
+    let ControlMessageOwned::ScmTimestamp(time) = message.cmsgs().ok()?.next()? else {
+        return None;
+    };
+    let since_epoch = Duration::from_micros(time.num_microseconds().try_into().ok()?);
+    let age = calendar_time.duration_since(SystemTime::UNIX_EPOCH + since_epoch).ok()?;
+    Some(age).filter(|&age| age <= MAX_DATAGRAM_AGE)
 }
 
 pub fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {

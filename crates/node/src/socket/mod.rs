@@ -10,9 +10,11 @@ mod reachability;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellswarm_types::Timestamp;
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::ReceiveTimestamp;
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -53,6 +55,7 @@ impl DatagramPort {
         // Linux delivers unicast datagrams to the socket that was bound last.
         let primary_socket = bind_socket(address, PRIMARY_SEND_BUFFER_BYTES, true)?;
         primary_socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+        setsockopt(&primary_socket, ReceiveTimestamp, &true)?;
         for socket in [&idle_socket, &unresponsive_socket, &primary_socket] {
             socket.set_reuse_address(false)?;
         }
@@ -73,13 +76,13 @@ impl DatagramPort {
         self.idle_socket.local_addr()
     }
 
-    /// Passes one batch of datagrams to `handle_datagram`. Returns true if more may be waiting;
-    /// otherwise the next datagram wakes the task.
+    /// Passes one batch of datagrams, with their arrival times, to `handle_datagram`. Returns true if
+    /// more may be waiting; otherwise the next datagram wakes the task.
     pub fn receive_datagrams(
         &mut self,
         context: &mut Context<'_>,
         now: Timestamp,
-        mut handle_datagram: impl FnMut(SocketAddr, &mut [u8]),
+        mut handle_datagram: impl FnMut(Instant, SocketAddr, &mut [u8]),
     ) -> bool {
         while let Poll::Ready(Ok(mut readiness)) = self.primary_socket.poll_read_ready(context) {
             if let Err(error) = self.receive_batch.receive_datagrams(readiness.get_inner())
@@ -87,9 +90,9 @@ impl DatagramPort {
             {
                 tracing::debug!(%error, "recvmmsg failed");
             }
-            for (source, datagram) in self.receive_batch.iter_mut() {
+            for (arrival_time, source, datagram) in self.receive_batch.iter_mut() {
                 self.reachability.record_receipt(now, source);
-                handle_datagram(source, datagram);
+                handle_datagram(arrival_time, source, datagram);
             }
             if self.receive_batch.is_full() {
                 return true;

@@ -163,7 +163,8 @@ impl OutputGate {
         // Until the write-back commits no answer can leave, and a majority may have no record.
         replication.committed()?;
         let ballot = replication.ballot();
-        let retry_interval = context.scale_timeout(CONFIRM_RETRY_INTERVAL);
+        let retry_interval =
+            context.scale_quorum_timeout(&record.config().members, CONFIRM_RETRY_INTERVAL);
         let is_retry = self.confirm_waiting_since.is_some();
         if !is_retry || context.now - self.confirm_sent_at >= retry_interval {
             self.started_round += 1;

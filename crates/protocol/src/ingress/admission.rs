@@ -157,8 +157,10 @@ impl Admission {
     }
 
     /// Takes the request with `permit` out of the window if it is too old.
-    pub fn expire_permit(&mut self, now: Timestamp, permit: &mut Permit) {
-        if now - permit.released_at >= MAX_WINDOW_AGE {
+    pub fn expire_permit(&mut self, context: &Context, permit: &mut Permit) {
+        if context.now - permit.released_at
+            >= MAX_WINDOW_AGE + 4 * context.node.peers.get_shared_delay()
+        {
             self.window.in_flight_cost -= std::mem::take(&mut permit.window_cost);
         }
     }
@@ -322,7 +324,11 @@ impl Ingress {
     /// Sends the waiting requests for which the window and their credits have room.
     pub fn release_requests(&mut self, context: &mut Context, replicas: &ReplicaTable) {
         let (now, admission) = (context.now, &mut self.admission);
-        admission.window.adjust_size(now, &context.node.scheduler.load);
+        admission.window.adjust_size(
+            now,
+            &context.node.scheduler.load,
+            context.node.peers.get_shared_delay(),
+        );
         while let Some((_, cell)) = admission.flow_schedule.pop_due(now) {
             admission.update_flow(now, cell);
         }

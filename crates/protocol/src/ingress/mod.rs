@@ -286,7 +286,7 @@ impl Ingress {
                 continue;
             };
             if let Some(permit) = &mut pending.permit {
-                self.admission.expire_permit(context.now, permit);
+                self.admission.expire_permit(context, permit);
             }
             if pending.submission.deadline <= context.now {
                 let error = ErrorCode::Unavailable.with_message(format!(

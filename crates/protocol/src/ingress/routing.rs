@@ -172,7 +172,7 @@ impl Ingress {
         }
         if std::mem::replace(&mut pending.destination, destination) != destination {
             (pending.resend_at, pending.progress_deadline) =
-                (now, now + context.scale_timeout(PROGRESS_TIMEOUT));
+                (now, now + get_progress_timeout(context, destination));
         }
         let Some(destination) = destination else {
             pending.excluded.clear();
@@ -193,7 +193,7 @@ impl Ingress {
             } else {
                 self.latency.get_timeout(pending.get_age(now))
             };
-            pending.resend_at = now + context.scale_peer_timeout(destination, timeout);
+            pending.resend_at = now + context.scale_request_timeout(destination, timeout);
             if pending.permit.is_some_and(|permit| permit.uses_credit) {
                 // The cell has a backlog, so a missing reply is more likely queued than lost.
                 pending.resend_at = pending.resend_at.max(now + BUSY_HOST_DELAY);
@@ -230,7 +230,7 @@ impl Ingress {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         // Its predecessors may have kept it from checking its destination.
         if !std::mem::replace(&mut pending.was_retried, true) {
-            pending.progress_deadline = now + context.scale_timeout(PROGRESS_TIMEOUT);
+            pending.progress_deadline = now + get_progress_timeout(context, pending.destination);
         }
         if pending.is_slow(now)
             && !pending.destination.is_some_and(|peer| context.is_unreachable(peer))
@@ -301,11 +301,13 @@ impl Ingress {
             ReplyStatus::Pending => {
                 let now = context.now;
                 pending.progress_deadline =
-                    now + context.scale_peer_timeout(from, PROGRESS_TIMEOUT);
+                    now + context.scale_request_timeout(from, PROGRESS_TIMEOUT);
                 let check_delay = context
-                    .scale_peer_timeout(from, MAX_CHECK_INTERVAL.min(pending.get_age(now) / 4));
-                pending.resend_at =
-                    pending.resend_at.max(now + check_delay.min(MAX_SCALED_CHECK_INTERVAL));
+                    .scale_request_timeout(from, MAX_CHECK_INTERVAL.min(pending.get_age(now) / 4));
+                pending.resend_at = pending.resend_at.max(
+                    now + check_delay
+                        .min(MAX_SCALED_CHECK_INTERVAL + context.node.peers.get_shared_delay()),
+                );
                 return;
             }
             ReplyStatus::Gap { last_sequence } => {
@@ -361,7 +363,8 @@ impl Ingress {
             // Another copy may take effect, so `overloaded` would be untrue.
             Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
                 pending.resend_at = context.now + BUSY_HOST_DELAY;
-                pending.progress_deadline = context.now + context.scale_timeout(PROGRESS_TIMEOUT);
+                pending.progress_deadline =
+                    context.now + get_progress_timeout(context, pending.destination);
                 return self.schedule_wake(counter, context.now + BUSY_HOST_DELAY);
             }
             Err(error) if error.code == ErrorCode::Overloaded && error.message.is_empty() => {
@@ -387,6 +390,11 @@ impl Ingress {
         }
         self.complete_request(context, replicas, counter, result);
     }
+}
+
+fn get_progress_timeout(context: &Context, destination: Option<ReplicaId>) -> Duration {
+    destination
+        .map_or(PROGRESS_TIMEOUT, |peer| context.scale_request_timeout(peer, PROGRESS_TIMEOUT))
 }
 
 fn send_copy(

@@ -3,6 +3,8 @@
 //! A request causes most of its work a round trip or more after its admission, so a threshold on
 //! the delay would act too late. The window admits a request when an earlier one completes.
 
+use std::time::Duration;
+
 use cellswarm_types::{ReplicaId, Timestamp};
 
 use crate::scheduler::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
@@ -103,7 +105,7 @@ impl Window {
     }
 
     /// Shrinks the window while this node or a third of the answering hosts are congested.
-    pub fn adjust_size(&mut self, now: Timestamp, load: &LoadMonitor) {
+    pub fn adjust_size(&mut self, now: Timestamp, load: &LoadMonitor, path_delay: Duration) {
         if now < self.adjustment_time {
             return;
         }
@@ -114,6 +116,7 @@ impl Window {
         let delay = load
             .is_congested()
             .then(|| load.get_delay())
+            .or((path_delay > 4 * TARGET_DELAY).then_some(path_delay / 4))
             .or(are_hosts_congested.then_some(TARGET_DELAY * 3 / 2));
         self.size = if let Some(delay) = delay {
             self.slow_growth_end = now + CONTROL_INTERVAL * SLOW_GROWTH_INTERVALS;

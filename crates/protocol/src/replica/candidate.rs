@@ -148,17 +148,20 @@ impl Candidate {
     }
 
     /// Returns true, and schedules the next retry, if a transmission is due.
-    fn start_retry(&mut self, context: &Context, interval: Duration) -> bool {
+    fn start_retry(&mut self, context: &Context, record: &Record, interval: Duration) -> bool {
         let is_due = self.retry_at <= context.now;
         if is_due {
-            self.retry_at = context.now + context.scale_timeout(interval);
+            self.retry_at =
+                context.now + context.scale_quorum_timeout(&record.config().members, interval);
         }
         is_due
     }
 
     fn has_timed_out(&self, context: &mut Context, record: &Record) -> bool {
         let timeout = match self.phase {
-            Phase::PreVoting(_) => context.scale_timeout(PRE_VOTE_TIMEOUT),
+            Phase::PreVoting(_) => {
+                context.scale_quorum_timeout(&record.config().members, PRE_VOTE_TIMEOUT)
+            }
             Phase::Preparing(_) if self.votes.len() == 0 => {
                 // The promise waits for the sync in progress, and then for its own. Either may be slower.
                 OWN_PROMISE_TIMEOUT + 3 * context.environment.get_sync_duration()
@@ -212,6 +215,7 @@ impl Replica {
         {
             return;
         }
+        self.maintenance.record_campaign();
         let promised = self.record.header().promised;
         let mut candidate = Box::new(Candidate {
             phase: Phase::PreVoting(reason),
@@ -249,7 +253,8 @@ impl Replica {
             poll_prepare(context, &self.record, candidate, ballot);
         }
         let fetch = candidate.get_fetch();
-        let is_fetch_due = fetch.is_some() && candidate.start_retry(context, FETCH_RETRY_INTERVAL);
+        let is_fetch_due =
+            fetch.is_some() && candidate.start_retry(context, &self.record, FETCH_RETRY_INTERVAL);
         let grace_ends_at = candidate.grace_ends_at.filter(|&time| time > context.now);
         let poll_time = grace_ends_at.unwrap_or(candidate.retry_at).min(candidate.retry_at);
         let is_slow = context.now - candidate.phase_started_at >= SLOW_FETCH_DURATION;
@@ -307,7 +312,7 @@ impl Replica {
             return;
         }
         self.step_down();
-        self.maintenance.record_live_host(context.now);
+        self.maintenance.record_declined_campaign(context.now);
         // After a failed campaign this replica cannot vote for `host`, and an idle host would never
         // find that out. The host ignores a promise that is not above its ballot.
         let promised = self.record.header().promised;
@@ -361,7 +366,11 @@ fn poll_pre_vote(
         let round =
             candidate.highest_round.max(record.header().promised.round).max(FIRST_ROUND) + 1;
         start_prepare(context, record, candidate, round);
-    } else if candidate.start_retry(context, PROBE_INTERVAL) {
+    } else if candidate.start_retry(
+        context,
+        record,
+        get_pre_vote_interval(context, record, candidate),
+    ) {
         let pre_vote = RegisterMessage::PreVote { is_invited };
         if reason == CampaignReason::HostCheck {
             record.send(context, context.local_replica(), pre_vote);
@@ -377,6 +386,14 @@ fn poll_pre_vote(
             record.broadcast(context, skipped, &pre_vote);
         }
     }
+}
+
+/// Each pre-vote makes its receivers ping a silent host. Otherwise it only replaces a lost one.
+fn get_pre_vote_interval(context: &Context, record: &Record, candidate: &Candidate) -> Duration {
+    let host = record.header().promised.proposer;
+    let is_host_silent = context.node.peers.is_awaiting_answer(host, context.now);
+    let age = context.now - candidate.phase_started_at;
+    if is_host_silent { PROBE_INTERVAL } else { PROBE_INTERVAL.max(age) }
 }
 
 fn start_prepare(
@@ -405,7 +422,7 @@ fn poll_prepare(context: &mut Context, record: &Record, candidate: &mut Candidat
         && (ballot.round == FIRST_ROUND || (votes.len() >= quorum_size && !awaits_live_member))
     {
         candidate.enter_phase(Phase::Fetching(ballot), context.now);
-    } else if candidate.start_retry(context, PREPARE_RETRY_INTERVAL) && has_own_promise {
+    } else if candidate.start_retry(context, record, PREPARE_RETRY_INTERVAL) && has_own_promise {
         record.broadcast(context, votes, &RegisterMessage::Prepare { round: ballot.round });
     }
 }

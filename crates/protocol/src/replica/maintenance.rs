@@ -16,6 +16,8 @@ use crate::takeover::RANK_DELAY;
 const ACTION_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a follower checks a live host, if the cell has pending work or is off its target.
 pub(crate) const HOST_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// After a declined campaign, the host has this long to catch the replica up.
+const DECLINED_CHECK_DELAY: Duration = Duration::from_secs(20);
 /// An optional move that has not started after this long is abandoned,
 const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// and the cell leaves the budget to others for this long.
@@ -66,6 +68,16 @@ impl MaintenanceState {
         (self.host_seen_at, self.check_needed_since) = (Some(now), None);
     }
 
+    pub fn record_campaign(&mut self) {
+        self.check_needed_since = None;
+    }
+
+    /// A replica that lags behind a live host would otherwise campaign again at its next visit.
+    pub fn record_declined_campaign(&mut self, now: Timestamp) {
+        (self.host_seen_at, self.check_needed_since) =
+            (Some(now), Some(now + DECLINED_CHECK_DELAY));
+    }
+
     pub fn record_accepted_versions(&mut self, version_count: u64) {
         let version_count = u16::try_from(version_count).unwrap_or(u16::MAX);
         self.accepted_version_count = self.accepted_version_count.saturating_add(version_count);
@@ -93,8 +105,9 @@ impl MaintenanceState {
         self.standby_visit_count = 0;
     }
 
-    pub fn record_missing_host(&mut self) {
+    pub fn record_missing_host(&mut self, now: Timestamp) {
         self.host_seen_at = None;
+        self.check_needed_since.take_if(|time| *time > now);
     }
 
     fn is_moving(&self, now: Timestamp) -> bool {
@@ -102,8 +115,16 @@ impl MaintenanceState {
     }
 
     /// Returns true, and charges `budget`, if an action may start now.
-    fn start_action(&mut self, now: Timestamp, budget: &mut MaintenanceBudget) -> bool {
-        let may_start = budget.action_count > 0 && self.next_action_at <= now;
+    fn start_action(
+        &mut self,
+        context: &mut Context,
+        budget: &mut MaintenanceBudget,
+        is_urgent: bool,
+    ) -> bool {
+        let now = context.now;
+        let may_start = budget.action_count > 0
+            && self.next_action_at <= now
+            && (is_urgent || context.start_background_work());
         if may_start {
             budget.action_count -= 1;
             self.next_action_at = now + ACTION_INTERVAL;
@@ -156,26 +177,32 @@ impl Replica {
                 }
                 if (is_movable || context.is_draining())
                     && let Some(successor) = self.find_successor(context, context.is_draining())
-                    && self.maintenance.start_action(context.now, budget)
+                    && self.maintenance.start_action(context, budget, context.is_draining())
                 {
                     let message_rate = (!context.is_draining()).then_some(rate);
                     self.record.send(context, successor, RegisterMessage::Invite { message_rate });
                 }
             }
             Role::Follower if self.successor.is_some() => {
-                if self.maintenance.start_action(context.now, budget) {
+                if self.maintenance.start_action(context, budget, false) {
                     self.query_successor(context);
                 }
             }
             Role::Follower if self.record.is_damaged() => {
-                if self.maintenance.start_action(context.now, budget) {
+                if self.maintenance.start_action(context, budget, true) {
                     self.request_repair(context);
                 }
             }
             Role::Follower => {
                 self.update_standby(context);
+                // Timers and sends wait for a host, unless one has just been seen.
+                let is_urgent = !self.record.header().status.is_idle()
+                    && self
+                        .maintenance
+                        .host_seen_at
+                        .is_none_or(|time| context.now - time >= HOST_CHECK_INTERVAL);
                 if self.is_host_check_due(context)
-                    && self.maintenance.start_action(context.now, budget)
+                    && self.maintenance.start_action(context, budget, is_urgent)
                 {
                     self.check_host(context, budget);
                 }
@@ -324,6 +351,9 @@ impl Replica {
                 || !is_move_possible(context, self.record.cell, &header.config));
         if is_host_trusted || awaits_first_state || needs_no_host {
             self.maintenance.check_needed_since = None;
+            return false;
+        }
+        if self.maintenance.check_needed_since.is_some_and(|time| context.now < time) {
             return false;
         }
         // The others may have missed this replica's resignation, and would then wait for ever.

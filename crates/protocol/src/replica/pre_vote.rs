@@ -156,7 +156,7 @@ impl Replica {
         if is_claimed {
             self.election.record_claim(from, context.now);
         } else {
-            self.maintenance.record_missing_host();
+            self.maintenance.record_missing_host(context.now);
             if let Some(query) = &mut self.election.query {
                 query.is_released = true;
             }

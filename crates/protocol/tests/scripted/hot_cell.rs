@@ -284,7 +284,12 @@ fn known_issue_busy_cell_is_late_for_over_5_s_after_an_outage() {
         cluster.run_for(1);
     }
     assert!(run_count > 1500, "the cell has run only {run_count} messages since the heal");
-    let result = cluster.nodes[7].environment.results.get(&PROBE_TIME_MS);
-    assert!(result.is_none_or(Result::is_ok), "{result:?}");
-    assert!(result.is_some(), "known issue: the backlog of an outage delays new publishes");
+    let results = [0, 1, 2].map(|index| {
+        cluster.nodes[7 + index].environment.results.get(&(PROBE_TIME_MS + index as u64))
+    });
+    assert!(results.iter().flatten().all(|result| result.is_ok()), "{results:?}");
+    assert!(
+        results.iter().all(Option::is_some),
+        "known issue: the backlog of an outage delays new publishes"
+    );
 }

@@ -53,7 +53,7 @@ impl<E: Engine> Runtime<E> {
         }
         for (peer, message) in std::mem::take(&mut self.context.health.messages) {
             let message = RuntimeMessage::Health(message).encode();
-            self.context.send_to_peer(peer, Priority::Control, 0, &message);
+            self.context.send_to_peer(peer, Priority::Probe, 0, &message);
         }
         next_time
     }

@@ -278,12 +278,17 @@ impl<E: Engine> Runtime<E> {
 
     /// Replaces the contents of `datagram` with the next one to send, and returns its destination.
     /// Call it only while the link can take a datagram, so that the queue stays in the transport.
-    pub fn poll_transmit(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+    /// `sent_at` is the current time, which may be later than the start of the batch.
+    pub fn poll_transmit(
+        &mut self,
+        sent_at: Timestamp,
+        datagram: &mut Vec<u8>,
+    ) -> Option<SocketAddr> {
         let Context { local, transport, .. } = &mut self.context;
         if local.stop_reason.is_some() {
             return None;
         }
-        transport.poll_transmit(local.now, datagram, local)
+        transport.poll_transmit(sent_at, datagram, local)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -8,7 +8,7 @@
 use std::net::SocketAddr;
 
 use cellswarm_types::codec::{self, DecodeError};
-use cellswarm_types::{Engine, ReplicaId};
+use cellswarm_types::{Engine, ReplicaId, Timestamp};
 
 use super::Runtime;
 use crate::context::Context;
@@ -16,9 +16,17 @@ use crate::message::{CATALOG_VERSION_TAG, GOSSIP_TAG, RUNTIME_TAG, RuntimeMessag
 
 impl<E: Engine> Runtime<E> {
     /// Decrypts `datagram` in place and processes it. Invalid input is counted and dropped.
-    pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
+    /// `arrived_at` is when the socket received it.
+    pub fn handle_datagram(
+        &mut self,
+        arrived_at: Timestamp,
+        source: SocketAddr,
+        datagram: &mut [u8],
+    ) {
         let Context { local, transport, .. } = &mut self.context;
-        let Some(packet) = transport.handle_datagram(local.now, source, datagram, local) else {
+        let Some(packet) =
+            transport.handle_datagram(local.now, arrived_at, source, datagram, local)
+        else {
             return;
         };
         let peer = packet.peer;

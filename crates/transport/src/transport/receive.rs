@@ -17,6 +17,13 @@ use crate::{HandshakeError, MAX_DATAGRAM_BYTES, WIRE_VERSION};
 const ERROR_REPLY_INTERVAL: Duration = Duration::from_micros(500);
 const ERROR_REPLY_BURST: u32 = 1000;
 
+#[derive(Clone, Copy)]
+struct Arrival {
+    source: SocketAddr,
+    time: Timestamp,
+    datagram_bytes: usize,
+}
+
 /// An authentic packet, and an iterator over its messages, of which there may be none.
 /// It borrows only the datagram, so the caller can send while iterating.
 pub struct Received<'a> {
@@ -44,19 +51,21 @@ impl<'a> Iterator for Received<'a> {
 
 impl Transport {
     /// Processes `datagram`, decrypting it in place. Returns `None` for a setup packet, and for
-    /// a packet that is invalid or replayed.
+    /// a packet that is invalid or replayed. The socket received it at `arrived_at`.
     pub fn handle_datagram<'a>(
         &mut self,
         now: Timestamp,
+        arrived_at: Timestamp,
         source: SocketAddr,
         datagram: &'a mut [u8],
         policy: &mut impl HandshakePolicy,
     ) -> Option<Received<'a>> {
         self.statistics.received_packets += 1;
         self.statistics.received_bytes += datagram.len() as u64;
+        let arrival = Arrival { source, time: arrived_at, datagram_bytes: datagram.len() };
         match decode_datagram(datagram).ok().filter(|_| datagram.len() <= MAX_DATAGRAM_BYTES) {
             Some(Datagram::Data(header)) => {
-                return self.handle_data_packet(now, source, header, datagram, policy);
+                return self.handle_data_packet(now, arrival, header, datagram, policy);
             }
             Some(Datagram::Setup(header, message)) => {
                 self.handle_setup_packet(now, source, header, message, policy);
@@ -111,15 +120,15 @@ impl Transport {
     fn handle_data_packet<'a>(
         &mut self,
         now: Timestamp,
-        source: SocketAddr,
+        arrival: Arrival,
         header: DataHeader,
         packet: &'a mut [u8],
         policy: &mut impl HandshakePolicy,
     ) -> Option<Received<'a>> {
         match self.decrypt_packet(header, packet) {
             Ok((id, plaintext)) => {
-                if self.confirm_session(now, id, source, header.index, policy).is_some() {
-                    return self.handle_plaintext(now, id, source, plaintext);
+                if self.confirm_session(now, id, arrival.source, header.index, policy).is_some() {
+                    return self.handle_plaintext(now, id, arrival, plaintext);
                 }
             }
             Err(DecryptError::Replayed) => {
@@ -129,7 +138,7 @@ impl Transport {
             Err(DecryptError::NotAuthentic) => self.statistics.invalid_packets += 1,
         }
         let reset = SetupHeader::Reset { replica: self.replica, index: header.index };
-        self.queue_error_reply(now, source, reset);
+        self.queue_error_reply(now, arrival.source, reset);
         None
     }
 
@@ -166,13 +175,16 @@ impl Transport {
         &mut self,
         now: Timestamp,
         id: ReplicaId,
-        source: SocketAddr,
-        Plaintext { watermark, frames, is_newest }: Plaintext<'a>,
+        arrival: Arrival,
+        Plaintext { watermark, frames, skipped_count }: Plaintext<'a>,
     ) -> Option<Received<'a>> {
         let peer = self.peers.get_mut(&id)?;
+        let is_newest = skipped_count >= 0;
         if is_newest {
-            peer.observe_address(now, source);
+            peer.observe_address(now, arrival.source);
         }
+        peer.path.record_received_packet(skipped_count);
+        peer.mtu.record_received_packet(arrival.datagram_bytes);
         let mut reassembled_messages = Vec::new();
         let mut remaining_frames = frames;
         while !remaining_frames.is_empty() {
@@ -190,6 +202,17 @@ impl Transport {
                         sender.handle_ack(now, &ack);
                     }
                 }
+                Ok(Frame::Report(report)) if is_newest => {
+                    peer.handle_report(arrival.time, report);
+                    if peer.get_path_delay(now).is_some() {
+                        self.delayed_peers.insert(id);
+                    }
+                }
+                Ok(Frame::Report(_)) => {}
+                Ok(Frame::MtuProbe(probe)) => {
+                    peer.mtu.record_received_probe(probe.id, arrival.datagram_bytes);
+                }
+                Ok(Frame::MtuAck(ack)) => peer.handle_mtu_ack(now, ack, &mut self.statistics),
                 Err(_) => {
                     self.statistics.invalid_packets += 1;
                     break;

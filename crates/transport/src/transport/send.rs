@@ -7,12 +7,13 @@ use cellswarm_types::{Priority, ReplicaId, Timestamp};
 
 use super::{HandshakePolicy, Transport};
 use crate::transfer::TransferSender;
-use crate::{MAX_MESSAGE_BYTES, MAX_UNFRAGMENTED_BYTES, SendError};
+use crate::wire::{MAX_MESSAGE_HEADER_BYTES, get_fragment_capacity, get_frame_capacity};
+use crate::{MAX_MESSAGE_BYTES, SendError};
 
 impl Transport {
     /// Queues a copy of `message`, and starts a handshake with `peer` if needed.
     ///
-    /// Up to [`MAX_UNFRAGMENTED_BYTES`], it is sent once, or dropped after about a second in the
+    /// If it fits into one packet, it is sent once, or dropped after about a second in the
     /// queue. A longer message is retransmitted until it is acknowledged or `peer` has been silent
     /// for four seconds, and `transfer_key` identifies it for [`Self::is_transfer_pending`].
     pub fn send_message(
@@ -41,12 +42,21 @@ impl Transport {
         }
         let peer = self.peers.get_mut(&id).ok_or(SendError::UnknownPeer { peer: id })?;
         let channel = &mut peer.channels[priority as usize];
-        let outcome = if message.len() <= MAX_UNFRAGMENTED_BYTES {
+        let datagram_bytes = peer.mtu.get_max_datagram_bytes();
+        let frames_bytes = get_frame_capacity(datagram_bytes);
+        let outcome = if MAX_MESSAGE_HEADER_BYTES + message.len() <= frames_bytes {
             self.statistics.dropped_messages += channel.messages.drop_stale_messages(now);
-            channel.messages.push_message(now, priority, message, &mut self.batch_pool)
+            channel.messages.push_message(
+                now,
+                priority,
+                message,
+                frames_bytes,
+                &mut self.batch_pool,
+            )
         } else {
+            let fragment_bytes = get_fragment_capacity(datagram_bytes);
             (channel.sender.get_or_insert_with(|| Box::new(TransferSender::new(priority))))
-                .push_message(now, transfer_key, message, &self.transfer_memory)
+                .push_message(now, transfer_key, message, fragment_bytes, &self.transfer_memory)
         };
         self.scheduler.schedule_peer(now, peer);
         outcome.ok_or(SendError::QueueFull { peer: id })
@@ -89,6 +99,7 @@ impl Transport {
     }
 
     /// Replaces the contents of `datagram` with the next one to send, and returns its destination.
+    /// The round trip of the path is measured from `now`.
     pub fn poll_transmit(
         &mut self,
         now: Timestamp,
@@ -134,11 +145,19 @@ impl Transport {
         peer.sessions.last()?.start_packet(self.watermark, packet);
         let header_length = packet.len();
         let Self { batch_pool, scheduler, statistics, .. } = self;
-        peer.write_frames(now, priority, packet, batch_pool, scheduler, statistics);
-        if !std::mem::take(&mut peer.is_confirmation_due) && packet.len() == header_length {
-            return None;
+        let is_mtu_probe = priority == Priority::Control && peer.write_mtu_probe(now, packet);
+        if !is_mtu_probe {
+            peer.write_frames(now, priority, packet, batch_pool, scheduler, statistics);
+            if !std::mem::take(&mut peer.is_confirmation_due) && packet.len() == header_length {
+                return None;
+            }
+            peer.write_feedback(now, packet);
         }
         peer.sessions.last_mut()?.encrypt_packet(packet);
+        peer.path.record_sent_packet(now, priority, packet.len());
+        if !is_mtu_probe {
+            peer.mtu.record_sent_packet(now, packet.len());
+        }
         Some(address)
     }
 }

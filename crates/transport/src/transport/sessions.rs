@@ -115,6 +115,7 @@ impl Transport {
         if peer.remote_incarnation.replace(incarnation) != Some(incarnation) {
             self.session_table.remove_sessions(peer, |old| old.remote_incarnation != incarnation);
             peer.restart_transfers(&mut self.statistics);
+            peer.path.forget_reports();
         }
         if peer.sessions.len() == MAX_SESSIONS_PER_PEER {
             self.session_table.release_index(peer.sessions.remove(0).local_index);

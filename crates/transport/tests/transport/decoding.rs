@@ -18,7 +18,7 @@ proptest! {
 
     /// Small bytes are frequent in the input, because they form valid frame headers.
     #[test]
-    fn decoded_frames_round_trip(bytes in vec(prop_oneof![8 => 0..3u8, 1 => any::<u8>()], 0..1500)) {
+    fn decoded_frames_round_trip(bytes in vec(prop_oneof![8 => 0..6u8, 1 => any::<u8>()], 0..1500)) {
         for start in 0..bytes.len() {
             if let Ok(frame) = decode_frame(&mut &bytes[start..]) {
                 let mut encoding = Vec::new();

@@ -4,4 +4,5 @@ mod decoding;
 mod handshake;
 mod messages;
 mod network;
+mod paths;
 mod transfers;

@@ -28,6 +28,8 @@ pub struct Link {
     pub duplication_rate: f64,
     /// The share of packets that are delayed by a further 10 ms.
     pub reordering_rate: f64,
+    /// Longer datagrams are dropped.
+    pub max_datagram_bytes: usize,
 }
 
 pub const LOSSLESS_LINK: Link = Link {
@@ -36,6 +38,7 @@ pub const LOSSLESS_LINK: Link = Link {
     loss_rate: 0.0,
     duplication_rate: 0.0,
     reordering_rate: 0.0,
+    max_datagram_bytes: MAX_DATAGRAM_BYTES,
 };
 pub const BOARD_LINK: Link = Link { loss_rate: 0.01, ..LOSSLESS_LINK };
 pub const FAULTY_LINK: Link =
@@ -238,7 +241,9 @@ impl Network {
 
     fn forward_packet(&mut self, packet: &Packet, duration: Duration) {
         let idle_at = &mut self.nodes[packet.destination].downlink_idle_at;
-        if self.rng.random_bool(self.link.loss_rate) || *idle_at - self.now > MAX_SWITCH_QUEUE_DELAY
+        if self.rng.random_bool(self.link.loss_rate)
+            || packet.bytes.len() > self.link.max_datagram_bytes
+            || *idle_at - self.now > MAX_SWITCH_QUEUE_DELAY
         {
             return;
         }
@@ -255,7 +260,9 @@ impl Network {
         else {
             return;
         };
-        let Some(received) = transport.handle_datagram(self.now, source, &mut bytes, policy) else {
+        let Some(received) =
+            transport.handle_datagram(self.now, self.now, source, &mut bytes, policy)
+        else {
             return;
         };
         *last_watermark = Some(received.watermark);

@@ -25,7 +25,8 @@ impl Clock {
     }
 
     pub fn to_local_time(&self, time: Timestamp) -> Timestamp {
-        Timestamp(self.local_base.0 + (time.0 - self.simulation_base.0) * self.rate_ppm / MILLION)
+        let elapsed_microseconds = time.0.saturating_sub(self.simulation_base.0);
+        Timestamp(self.local_base.0 + elapsed_microseconds * self.rate_ppm / MILLION)
     }
 
     /// Returns the first simulation time at which this clock reads at least `local_time`.

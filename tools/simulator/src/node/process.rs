@@ -151,15 +151,18 @@ impl Process {
         }
         let mut work = WorkCounts::default();
         if !is_disk_stalled {
-            self.disk.finish_operation(now).into_iter().for_each(|input| self.handle_input(input));
+            self.disk
+                .finish_operation(now)
+                .into_iter()
+                .for_each(|input| self.handle_input(now, input));
         }
         while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= now)
             && fault.scale_cpu_time(self.cpu_costs.compute_duration(work)) < MAX_INPUT_DURATION
         {
-            let input = entry.remove();
+            let ((arrival_time, _), input) = entry.remove_entry();
             work.datagram_count += u32::from(matches!(input, Input::Datagram(_)));
             work.request_count += u32::from(matches!(input, Input::Request { .. }));
-            self.handle_input(input);
+            self.handle_input(arrival_time, input);
         }
         self.runtime.finish_batch();
         work.storage_command_count = self.runtime.get_storage_commands().len() as u32;
@@ -182,10 +185,11 @@ impl Process {
         self.busy_until = self.busy_until.max(now) + fault.scale_cpu_time(cpu_time);
     }
 
-    fn handle_input(&mut self, input: Input) {
+    fn handle_input(&mut self, arrival_time: Timestamp, input: Input) {
         match input {
             Input::Datagram(mut datagram) => {
-                self.runtime.handle_datagram(datagram.source, &mut datagram.bytes)
+                let arrived_at = self.clock.to_local_time(arrival_time);
+                self.runtime.handle_datagram(arrived_at, datagram.source, &mut datagram.bytes)
             }
             Input::Request { request_id, request, timeout } => {
                 self.runtime.submit_request(request_id, *request, timeout, OverloadPolicy::Refuse)
@@ -206,7 +210,10 @@ impl Process {
     ) -> bool {
         while self.link_free_time <= now + SEND_BUFFER_DURATION {
             let mut bytes = Vec::new();
-            let Some(destination) = self.runtime.poll_transmit(&mut bytes) else { return false };
+            let sent_at = self.clock.to_local_time(now);
+            let Some(destination) = self.runtime.poll_transmit(sent_at, &mut bytes) else {
+                return false;
+            };
             let datagram = Datagram { source: self.address, destination, bytes };
             self.use_cpu(now, fault, self.cpu_costs.datagram);
             self.link_free_time = network.send_datagram(self.link_free_time.max(now), datagram);

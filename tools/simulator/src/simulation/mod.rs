@@ -245,6 +245,10 @@ impl Simulation {
         self.nodes[node].process.as_ref().expect("the node is running").runtime.get_statistics()
     }
 
+    pub fn count_pending_attempts(&self) -> usize {
+        self.clients.count_pending_attempts()
+    }
+
     pub fn get_uplink_statistics(&self) -> UplinkStatistics {
         self.network.uplink_statistics
     }

@@ -316,9 +316,56 @@ test_degradations!(
     slow_link: SlowLink,
     late_link: LateLink,
     lossy_link: LossyLink,
-    very_lossy_link: VeryLossyLink,
-    black_hole: BlackHole
+    very_lossy_link: VeryLossyLink
 );
+
+/// The transport finds the MTU, so the board stays healthy and keeps its cells.
+mod black_hole {
+    use super::*;
+
+    fn check_load_held(rate_per_node: usize, crashes_other_node: bool) {
+        let parameters = create_parameters_for(Degradation::BlackHole, 7);
+        let mut site = Site::with_uniform_load(parameters, rate_per_node);
+        site.degrade_node(3, Degradation::BlackHole);
+        if crashes_other_node {
+            site.ingresses.retain(|&node| node != 0);
+            site.run_load(SECOND);
+            site.simulation.crash_node(0, Crash::PowerLoss);
+        }
+        let onset = site.run_load(ONSET_DURATION);
+        let interval = site.run_load(10 * SECOND);
+        if rate_per_node == USUAL_RATE {
+            site.assert_calls_succeed(&onset);
+        }
+        site.assert_load_held(&interval);
+        site.finish_run(&[]);
+    }
+
+    #[test]
+    fn host_is_on_time_at_the_usual_load() {
+        check_load_held(USUAL_RATE, false);
+    }
+
+    #[test]
+    fn host_is_on_time_at_a_high_load() {
+        check_load_held(HIGH_RATE, false);
+    }
+
+    #[test]
+    fn successor_is_on_time() {
+        check_load_held(USUAL_RATE, true);
+    }
+
+    #[test]
+    fn follower_does_not_delay_a_hot_cell() {
+        check_follower_of_hot_cell(Degradation::BlackHole);
+    }
+
+    #[test]
+    fn timer_of_an_idle_cell_is_on_time() {
+        check_cell_with_only_a_timer(Degradation::BlackHole);
+    }
+}
 
 fn check_slow_disks(node_count: usize, slow_count: usize, sync_ms: u64) {
     let mut site = Site::with_uniform_load(create_parameters(node_count), USUAL_RATE);

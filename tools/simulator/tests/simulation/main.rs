@@ -17,4 +17,6 @@ mod overload;
 mod partitions;
 mod script;
 mod seeds;
+mod site;
 mod subscriptions;
+mod uplink;

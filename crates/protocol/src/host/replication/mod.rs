@@ -53,6 +53,8 @@ struct Follower {
     retry_count: u8,
     needs_snapshot: bool,
     lacks_record: bool,
+    /// True if the next offer of a snapshot has been charged as background work.
+    is_offer_charged: bool,
     /// The follower through which this one receives its `Accept`s.
     relay_rank: Option<u8>,
     last_gap_report: Option<(Version, Timestamp)>,
@@ -87,6 +89,7 @@ impl Replication {
             retry_count: 0,
             needs_snapshot: false,
             lacks_record: false,
+            is_offer_charged: false,
             relay_rank: None,
             last_gap_report: None,
         });
@@ -269,11 +272,10 @@ impl Replication {
         accepted: ValueId,
     ) {
         let follower = &mut self.followers[rank];
-        let repeat_interval = context.scale_timeout(if follower.needs_snapshot {
-            OFFER_INTERVAL
-        } else {
-            GAP_REPORT_INTERVAL
-        });
+        let repeat_interval = context.scale_peer_timeout(
+            follower.replica,
+            if follower.needs_snapshot { OFFER_INTERVAL } else { GAP_REPORT_INTERVAL },
+        );
         let is_repeat = follower.last_gap_report.is_some_and(|(version, time)| {
             version == accepted.version && context.now - time < repeat_interval
         });
@@ -303,13 +305,16 @@ impl Replication {
             return;
         }
         (follower.needs_snapshot, follower.retry_count) = (true, 0);
-        let replica = follower.replica;
+        let (replica, is_charged) =
+            (follower.replica, std::mem::take(&mut follower.is_offer_charged));
         let streaming = self
             .followers
             .iter()
             .filter(|other| other.is_streaming() && context.is_alive(other.replica));
         let is_urgent = streaming.count() < record.config().quorum_size();
-        if !context.is_transferring(replica, record.cell, is_urgent) {
+        if !context.is_transferring(replica, record.cell, is_urgent)
+            && (is_urgent || is_charged || context.start_background_work())
+        {
             record.send(
                 context,
                 replica,
@@ -323,6 +328,7 @@ impl Replication {
         let follower = &mut self.followers[rank];
         if follower.waiting_since.is_some() && follower.replica != self.ballot.proposer {
             follower.retry_count = follower.retry_count.min(1);
+            follower.is_offer_charged = true;
             follower.waiting_since = Some(context.now);
             self.send_accept(context, record, rank, self.proposed, 0);
         }
@@ -381,8 +387,11 @@ impl Replication {
 
     fn get_retry_time(&self, context: &Context, follower: &Follower) -> Option<Timestamp> {
         let since = follower.waiting_since.filter(|_| follower.replica != self.ballot.proposer)?;
-        let scale_interval =
-            |interval| context.scale_timeout(interval).max(context.get_commit_duration() / 2);
+        let scale_interval = |interval| {
+            context
+                .scale_peer_timeout(follower.replica, interval)
+                .max(context.get_commit_duration() / 2)
+        };
         let for_commit = self
             .commit_waiting_since
             .map(|time| time.max(since) + scale_interval(COMMIT_RETRY_INTERVAL));

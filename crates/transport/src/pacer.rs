@@ -1,0 +1,137 @@
+//! Limits the rate of one class of traffic to one peer, while its path is congested. That moves the
+//! queue from a switch, which drops any packet, into the sender, where messages share packets and
+//! leave by priority.
+//!
+//! There is no limit until the first congestion. That sets one below the rate actually sent, so the
+//! pacer needs no knowledge of the link. The limit then rises, faster the longer no queue shows.
+
+use std::time::Duration;
+
+use cellswarm_types::flow_control::{
+    MAX_MESSAGE_AGE, MIN_PACING_RATE, PACING_BURST, PACING_LIFETIME,
+};
+use cellswarm_types::{RateBucket, Timestamp};
+
+/// The time constant of the average of the sent rate.
+const SENT_RATE_SECONDS: f32 = 0.25;
+/// The limit is strict for this long after an overload, and while a backlog remains.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
+/// In bytes per second squared. It is equal for all paths, so their rates converge.
+const ADDITIVE_INCREASE: f32 = 2000.0;
+/// The same for each queued byte, so that a path with a backlog gains on the others.
+const INCREASE_PER_QUEUED_BYTE: f32 = 4.0;
+/// More queued bytes than this are a backlog, and do not raise the increase further.
+const BACKLOG_BYTES: usize = 2000;
+/// The relative increase per second, for each second since the path last had a queue.
+const INCREASE_ACCELERATION: f32 = 1.0;
+/// A limit ends at this multiple of the sent rate.
+const UNUSED_RATE_FACTOR: f32 = 8.0;
+
+/// What a report says about the path.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Signal {
+    Clear,
+    /// The rate may rise only slowly.
+    ShortQueue,
+    /// The rate must fall by `factor`. The queue may be another sender's, so the limit only
+    /// serves to fill packets, and delays a message by at most `max_wait`.
+    LongQueue {
+        factor: f32,
+        max_wait: Duration,
+    },
+    /// The rate must fall by `factor`.
+    Overload {
+        factor: f32,
+    },
+}
+
+/// Rates are in bytes per second.
+#[derive(Default)]
+pub struct Pacer {
+    max_rate: Option<f32>,
+    bucket: RateBucket,
+    sent_rate: f32,
+    max_wait: Duration,
+    overload_end: Timestamp,
+    /// Since `updated_at`.
+    sent_bytes: u32,
+    updated_at: Timestamp,
+    decreased_at: Timestamp,
+    queued_at: Timestamp,
+}
+
+impl Pacer {
+    pub fn get_max_rate(&self, now: Timestamp) -> Option<f32> {
+        self.max_rate.filter(|_| now - self.updated_at < PACING_LIFETIME)
+    }
+
+    /// True if the limit also applies to full packets, and regardless of the wait that it causes.
+    pub fn is_overloaded(&self, now: Timestamp) -> bool {
+        now < self.overload_end
+    }
+
+    /// Returns the earliest time of the next packet.
+    pub fn get_send_time(&self, now: Timestamp) -> Timestamp {
+        now + self.bucket.get_debt(now).saturating_sub(PACING_BURST)
+    }
+
+    /// Returns how long a message would wait behind `queued_bytes`.
+    pub fn estimate_wait(&self, now: Timestamp, queued_bytes: usize) -> Duration {
+        let rate = self.get_max_rate(now).filter(|_| self.is_overloaded(now));
+        let seconds = rate.map_or(0.0, |rate| queued_bytes as f32 / rate);
+        self.get_send_time(now) - now + Duration::from_secs_f32(seconds)
+    }
+
+    pub fn record_bytes(&mut self, now: Timestamp, byte_count: usize) {
+        self.sent_bytes = self.sent_bytes.saturating_add(byte_count as u32);
+        let Some(rate) = self.get_max_rate(now) else { return };
+        // Probes are sent regardless of the debt, and must not exclude all other messages.
+        let max_wait = if self.is_overloaded(now) { MAX_MESSAGE_AGE } else { self.max_wait };
+        let max_cost = (max_wait + PACING_BURST).saturating_sub(self.bucket.get_debt(now));
+        self.bucket
+            .charge_cost(now, max_cost.min(Duration::from_secs_f32(byte_count as f32 / rate)));
+    }
+
+    /// A decrease takes `reaction_time` to show in the signals, so no other follows within it.
+    pub fn update_rate(
+        &mut self,
+        now: Timestamp,
+        signal: Signal,
+        reaction_time: Duration,
+        queued_bytes: usize,
+    ) {
+        self.max_rate = self.get_max_rate(now);
+        let seconds = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f32();
+        let sent_bytes = std::mem::take(&mut self.sent_bytes) as f32;
+        self.sent_rate =
+            (self.sent_rate * SENT_RATE_SECONDS + sent_bytes) / (SENT_RATE_SECONDS + seconds);
+        if signal != Signal::Clear {
+            self.queued_at = now;
+        }
+        let was_overloaded = self.is_overloaded(now);
+        if matches!(signal, Signal::Overload { .. })
+            || was_overloaded && queued_bytes > BACKLOG_BYTES
+        {
+            self.overload_end = now + OVERLOAD_DURATION;
+        }
+        if let Signal::LongQueue { max_wait, .. } = signal {
+            self.max_wait = max_wait;
+        }
+        if let Signal::LongQueue { factor, .. } | Signal::Overload { factor } = signal {
+            let is_onset = self.is_overloaded(now) && !was_overloaded;
+            if is_onset || now - self.decreased_at >= reaction_time {
+                // Full packets have not obeyed the limit before the onset of an overload.
+                let max_rate = self.max_rate.filter(|_| !is_onset).unwrap_or(f32::MAX);
+                let rate = factor * self.sent_rate.min(max_rate);
+                (self.max_rate, self.decreased_at) = (Some(MIN_PACING_RATE.max(rate)), now);
+            }
+        } else if let Some(rate) = self.max_rate {
+            let increase = ADDITIVE_INCREASE
+                + INCREASE_PER_QUEUED_BYTE * queued_bytes.min(BACKLOG_BYTES) as f32
+                + INCREASE_ACCELERATION * (now - self.queued_at).as_secs_f32() * rate;
+            let rate = rate + seconds * increase;
+            let unused_rate = UNUSED_RATE_FACTOR * self.sent_rate.max(MIN_PACING_RATE);
+            self.max_rate = (rate < unused_rate).then_some(rate);
+        }
+    }
+}
