@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. If the record lacks the delivery, because the node failed first or the limits below were exceeded, the session still gets a gap.
+Fixed by [one cursor per device](../delivery-cursors.md). Only a dropped command above the session's cursor is a gap. The test is `test_a_wildcard_gets_no_gap_for_a_value_of_a_failed_node`. The sections below describe 0.5.0.
 
 ## Found by
 

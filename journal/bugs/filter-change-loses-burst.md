@@ -2,8 +2,7 @@
 
 ## Status
 
-Partly fixed. The unstored part of a burst is still lost, with a gap, if a SUBSCRIBE restarts its feed for current values or further event names.
-Delaying the restart until the backlog has drained would let a busy cell withhold the SUBACK without limit.
+Fixed by [one cursor per device](../delivery-cursors.md). A replaced feed still brings its queued updates, and a cell's position outlasts its feeds. The test is `test_a_subscribe_keeps_a_burst`. The sections below describe 0.5.0.
 
 ## Found by
 

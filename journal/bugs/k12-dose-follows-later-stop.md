@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, unless the cell too loses its majority between the read of the value and the write of its floor, and the connection then ends before its record returns.
+Fixed by [one cursor per device](../delivery-cursors.md). A value now waits until its cell has committed the end of each earlier command. Only pending fallbacks pass. The test is `test_no_command_follows_a_later_value_after_a_double_failure`. The sections below describe 0.5.0.
 
 ## Found by
 

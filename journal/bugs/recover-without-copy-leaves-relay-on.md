@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed by [one cursor per device](../delivery-cursors.md). A batch of a higher generation sends the cell's pending fallbacks. The test is `test_recovery_without_a_copy_sends_the_fallback_of_a_relay`. The sections below describe 0.5.0.
 
 ## Found by
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed by [one cursor per device](../delivery-cursors.md). The cell keeps its last dropped command of each name, which is compared with the session's cursor. The test is `test_a_route_that_returns_keeps_the_gap_of_a_deleted_cell`. The sections below describe 0.5.0.
 
 ## Found by
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. The waiting doses are still lost, with a gap, if a wider route replaces theirs.
+Fixed by [one cursor per device](../delivery-cursors.md). A cell's queue and position outlast its feeds. The test is `test_a_wider_route_keeps_the_waiting_commands`. The sections below describe 0.5.0.
 
 ## Found by
 

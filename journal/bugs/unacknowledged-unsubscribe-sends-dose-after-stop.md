@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed by [one cursor per device](../delivery-cursors.md). A filter is removed only once the record has lost it. The test is `test_no_dose_follows_a_stop_after_an_unrecorded_unsubscribe`. The sections below describe 0.5.0.
 
 ## Found by
 

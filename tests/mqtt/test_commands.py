@@ -2,7 +2,7 @@
 
 import itertools
 import os
-import select
+import resource
 import signal
 import subprocess
 import time
@@ -136,16 +136,16 @@ def test_marks_the_next_delivery_after_a_gap_without_events(swarm, connect_devic
 
 
 def test_delivers_commands_to_a_session_whose_record_is_full(swarm, connect_raw, name):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     token = swarm.run_command(f"token create {name} --scope read")["token"]
     filters = [f"{index:0500}" for index in range(127)]
 
     def store_filters(client_id, topic_filters):
-        """Returns False if the record's cell has no room for `topic_filters`."""
+        """Returns False if the record's cell has no room. A connected session is never evicted."""
         client = connect_raw(str(client_id), token=token)
         client.send_subscribe(topic_filters, 2)
-        is_stored = client.receive_packet() is not None
-        client.close_socket()
-        return is_stored
+        return client.receive_packet() is not None
 
     client_id = next(index for index in itertools.count() if not store_filters(index, filters))
     assert store_filters(client_id, [f"valve/{name}"])
@@ -172,41 +172,27 @@ def test_resumes_a_wildcard_session_with_commands_of_9000_cells(swarm, connect_r
     assert client.receive_payloads_until("-1") == ["-1"]
 
 
-def test_delays_commands_until_their_record_has_room(tmp_path):
-    filters = ["valve/a", *[f"{index:0500}" for index in range(30)]]
-    payloads = [f"{value:08000}" for value in range(3)]
+def test_evicts_abandoned_sessions_for_the_other_devices_of_their_token(tmp_path):
+    filters = [f"{index:0500}" for index in range(127)]
 
-    def connect_client(index):
+    def store_session(client_id, topic_filters=filters):
         client = RawClient(swarm.get_port(0))
-        client.open_session(swarm.token, str(index))
-        return client
-
-    def store_filters(index):
-        client = connect_client(index)
-        client.send_subscribe(filters, 1)
-        assert client.receive_packet()
-        client.close_socket()
-
-    def acknowledge_commands(index):
-        client = connect_client(index)
-        assert client.receive_payloads_until(payloads[-1]) == payloads
+        client.open_session(swarm.token, str(client_id))
+        client.send_subscribe(topic_filters, 1)
+        assert client.receive_packet()[0] == SUBACK
         client.close_socket()
 
     with run_swarm(tmp_path) as swarm, ThreadPoolExecutor(8) as executor:
-        list(executor.map(store_filters, range(2300)))
-        swarm.emit_events("a", *[("open", payload, ONE_SHOT) for payload in payloads])
-        # Each session stores the commands and acknowledges none, until one finds no room.
-        for index in range(2300):
-            client = connect_client(index)
-            if not select.select([client.socket], [], [], 3)[0]:
-                break
-            assert client.receive_publish().payload == payloads[0]
-            client.close_socket()
-        else:
-            pytest.fail("every session had room for its commands")
-        client.exchange_ping()
-        list(executor.map(acknowledge_commands, range(index)))
-        assert client.receive_payloads_until(payloads[-1]) == payloads
+        for _ in range(2):
+            store_session("valve", ["valve/a"])
+        swarm.emit_events("a", ("open", 1, ONE_SHOT))
+        # Each of the 64 cells has room for 16 of these.
+        list(executor.map(store_session, range(1600)))
+        assert swarm.count_drops("#")["session_evicted"] > 0
+        client = RawClient(swarm.get_port(1))
+        client.open_session(swarm.token, "valve")
+        assert client.receive_payloads_until("1") == ["1"]
+        client.close_socket()
 
 
 @pytest.mark.parametrize("is_pattern", [True, False], ids=["pattern", "single_cell"])

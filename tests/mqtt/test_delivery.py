@@ -12,6 +12,7 @@ from raw_client import (
     PUBREC,
     PUBREL,
     SUBACK,
+    RawClient,
     decode_publish,
     encode_packet,
     encode_strings,
@@ -81,7 +82,7 @@ def test_keeps_the_commands_of_a_route_that_is_changed_or_added_again(
     emit_doses(swarm, name, 1)
     add_route(swarm, name, "dose", "--map", "0=zero")
     emit_doses(swarm, name, 2)
-    swarm.run_command(f"route remove {name}-dose")
+    swarm.run_command(f"route remove {name}-dose --force")
     emit_doses(swarm, name, "without a route")
     add_route(swarm, name, "dose")
     emit_doses(swarm, name, 3)
@@ -109,7 +110,7 @@ def test_reports_a_gap_if_one_of_two_routes_of_a_cell_is_removed(swarm, connect_
     client.add_subscription(f"{name}/{name}/#", 2)
     disconnect_client(swarm, client)
     swarm.emit_events(name, (f"{name}-feed", 0, ONE_SHOT))
-    swarm.run_command(f"route remove {name}-feed")
+    swarm.run_command(f"route remove {name}-feed --force")
     for payload in ["1", "2"]:
         emit_doses(swarm, name, int(payload))
         client = connect_raw(name)
@@ -252,7 +253,7 @@ def test_resends_no_command_whose_route_has_moved_to_another_cell(swarm, connect
     swarm.emit_events(f"{name}-old", ("dose", "stop"))
     swarm.run_command(f"{route}-new")
     client = connect_raw(name, 1)
-    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 2})
+    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
     swarm.emit_events(f"{name}-new", ("dose", 2, ONE_SHOT))
     assert client.receive_payloads_until("2") == ["2"]
 
@@ -354,7 +355,9 @@ def test_reports_no_gap_for_a_delivered_value_of_a_deleted_cell(
 
 
 @pytest.mark.parametrize("options", [{}, ONE_SHOT], ids=["value", "command"])
-def test_reports_a_gap_for_a_missed_event_of_a_deleted_cell(swarm, connect_raw, name, options):
+def test_reports_a_gap_only_for_a_missed_command_of_a_deleted_cell(
+    swarm, connect_raw, name, options
+):
     client = connect_raw(name)
     client.add_subscription(f"cells/+/{name}/events/#", 1)
     swarm.emit_events(name, ("alarm", 1, options))
@@ -364,7 +367,7 @@ def test_reports_a_gap_for_a_missed_event_of_a_deleted_cell(swarm, connect_raw, 
     swarm.run_command(f"cell delete recorder/{name}")
     swarm.emit_events(name, ("level", 2))
     assert connect_raw(name).receive_payloads_until("2") == ["2"]
-    assert swarm.count_drops(name) == {"event_gap": 1}
+    assert swarm.count_drops(name) == ({"event_gap": 1} if options == ONE_SHOT else {})
 
 
 def test_does_not_flag_the_fallback_of_a_replayed_value_as_retained(swarm, connect_raw, name):
@@ -377,20 +380,62 @@ def test_does_not_flag_the_fallback_of_a_replayed_value_as_retained(swarm, conne
 
 
 @for_each_filter
-def test_keeps_the_commands_of_a_slow_client_whose_route_is_added_again(
+def test_reports_each_command_of_a_slow_client_whose_route_is_removed(
     swarm, connect_raw, name, is_pattern
 ):
     add_route(swarm, name, "dose")
     client = connect_raw(name)
     client.add_subscription(f"{name}/{'+' if is_pattern else name}/#", 2)
     emit_doses(swarm, name, *range(20))
-    client.reader.peek()
-    swarm.run_command(f"route remove {name}-dose")
-    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
+    for dose in [client.receive_publish() for _ in range(16)][:4]:
+        client.send_acknowledgement(PUBREC, dose.packet_id)
+    assert [client.receive_packet()[0] for _ in range(4)] == [PUBREL] * 4
+    swarm.run_command(f"route remove {name}-dose --force")
+    wait_until(lambda: swarm.count_drops(name) == {"event_gap": 16})
     emit_doses(swarm, name, "without a route")
     add_route(swarm, name, "dose")
+    disconnect_client(swarm, client)
     emit_doses(swarm, name, 20)
-    assert client.receive_payloads_until("20") == [str(dose) for dose in range(21)]
+    assert connect_raw(name).receive_payloads_until("20") == ["20"]
+    assert swarm.count_drops(name) == {"event_gap": 16}
+
+
+@for_each_filter
+def test_removes_a_route_without_force_only_while_no_command_waits(
+    swarm, connect_raw, name, is_pattern
+):
+    add_route(swarm, name, "dose")
+    emit_doses(swarm, name, "before the SUBSCRIBE")
+    client = connect_raw(name)
+    client.add_subscription(f"{name}/{'+' if is_pattern else name}/#", 1)
+    disconnect_client(swarm, client)
+    emit_doses(swarm, name, 1, 2)
+    with pytest.raises(RuntimeError, match=f"2 on {name}/{name}/dose; .* use --force"):
+        swarm.run_command(f"route remove {name}-dose")
+    client = connect_raw(name)
+    assert client.receive_payloads_until("2") == ["1", "2"]
+    disconnect_client(swarm, client)
+    swarm.run_command(f"route remove {name}-dose")
+
+
+@pytest.mark.parametrize(("qos", "expected_count"), [(1, 1), (2, 3)])
+def test_a_command_takes_one_write_at_qos_1_and_three_at_qos_2(tmp_path, qos, expected_count):
+    def read_version():
+        return swarm.read_json("/v1/cells/recorder/a/version")["version"]
+
+    with run_swarm(tmp_path) as swarm:
+        swarm.emit_events("a", ("level", 0))
+        client = RawClient(swarm.get_port(0))
+        client.open_session(swarm.token, "valve")
+        client.add_subscription("valve/a", qos)
+        initial_version = read_version()
+        for index in range(10):
+            swarm.emit_events("a", ("open", index, ONE_SHOT))
+            assert client.receive_payloads_until(str(index)) == [str(index)]
+            version = initial_version + (index + 1) * (1 + expected_count)
+            wait_until(lambda version=version: read_version() >= version)
+        disconnect_client(swarm, client)
+        assert read_version() == version
 
 
 def test_keeps_the_waiting_commands_of_a_pattern_when_a_filter_is_added(swarm, connect_raw, name):
@@ -506,7 +551,7 @@ def test_flags_a_resent_command_after_a_gap_of_an_earlier_connection(
     swarm.emit_events(name, ("open", 1, ONE_SHOT))
     assert client.receive_publish().payload == "1"
     disconnect_client(swarm, client)
-    swarm.emit_events(name, *[("filler", "x" * 8000)] * 10)
+    swarm.emit_events(name, *[("close", "x" * 8000, ONE_SHOT)] * 10)
     client = connect_raw(name)
     wait_until(lambda: swarm.count_drops(name) == {"event_gap": 1})
     disconnect_client(swarm, client)
@@ -524,7 +569,7 @@ def test_repeats_the_gap_flag_of_a_value_that_was_not_acknowledged(
     device.add_subscription(f"valve/{name}")
     device.close_connection()
     wait_until(lambda: swarm.read_metric("connections") == 0)
-    swarm.emit_events(name, ("open", 0), *[("filler", "x" * 8000)] * 10)
+    swarm.emit_events(name, *[("close", "x" * 8000, ONE_SHOT)] * 10, ("open", 0))
     client = connect_raw(name)
     assert client.receive_publish().payload == "0"
     disconnect_client(swarm, client)

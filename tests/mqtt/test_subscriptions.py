@@ -43,11 +43,11 @@ def test_skips_to_the_current_value_after_a_gap(swarm, connect_device, name):
     device.close_connection()
     wait_until(lambda: swarm.read_metric("connections") == 0)
     gap_count = swarm.read_metric("event_gaps_total")
-    filler = [("filler", "x" * 8000)] * 10
-    swarm.emit_events(name, ("pump", {"on": True}), ("pump", {"on": False}), *filler)
+    commands = [("pump", {"on": "x" * 8000}, ONE_SHOT)] * 10
+    swarm.emit_events(name, *commands, ("pump", {"on": True}), ("pump", {"on": False}))
     message = connect_device(**options).receive_message()
     assert (message.payload, message.retain) == (b"OFF", True)
-    assert dict(message.properties.UserProperty)["cell-event-id"].endswith("-1")
+    assert dict(message.properties.UserProperty)["cell-event-id"].endswith("-11")
     assert dict(message.properties.UserProperty)["cell-event-gap"] == "true"
     assert swarm.read_metric("event_gaps_total") == gap_count + 1
 
@@ -65,10 +65,38 @@ def test_merges_overlapping_filters_and_stops_after_unsubscribe(swarm, connect_d
 
 
 def test_refuses_filters_beyond_the_limit(connect_device, protocol):
-    device = connect_device(protocol=protocol)
-    device.client.subscribe([(f"other/{index}", 0) for index in range(129)])
-    reasons = device.wait_for_callback("subscribe")[1]
-    assert [reason.is_failure for reason in reasons] == [False] * 128 + [True]
+    device, failures = connect_device(protocol=protocol), []
+    for start in range(0, 8193, 1024):
+        indexes = range(start, min(start + 1024, 8193))
+        device.client.subscribe([(f"other/{index}", 0) for index in indexes])
+        failures += [reason.is_failure for reason in device.wait_for_callback("subscribe")[1]]
+    assert failures == [False] * 8192 + [True]
+
+
+def test_resumes_a_session_with_3000_filters(swarm, connect_raw, name):
+    client = connect_raw(name)
+    for start in range(0, 3000, 1000):
+        client.send_subscribe([f"valve/{name}-{start + index}" for index in range(1000)], 1)
+        assert client.receive_packet()[1] == b"\xff\xff" + b"\x01" * 1000
+    client.close_socket()
+    indexes = [0, 1499, 2999]
+    for index in indexes:
+        swarm.emit_events(f"{name}-{index}", ("open", index, ONE_SHOT))
+    payloads = connect_raw(name, 1).receive_payloads_until(*map(str, indexes))
+    assert sorted(map(int, payloads)) == indexes
+
+
+def test_refuses_filters_beyond_the_memory_of_a_token(swarm, connect_raw, name):
+    token = swarm.run_command(f"token create {name} --scope read")["token"]
+    client, codes = connect_raw(name, token=token, is_clean=True), b""
+    for start in range(0, 8000, 100):
+        client.send_subscribe([f"{start + index:0500}" for index in range(100)], 0)
+        codes += client.receive_packet()[1][2:]
+    assert 3000 < codes.index(0x80) == codes.count(0) < 8000
+    swarm.emit_events(name, ("close", "OFF"))
+    relay = connect_raw(f"{name}-relay", token=token)
+    relay.add_subscription(f"valve/{name}", 1)
+    assert relay.receive_publish().payload == "OFF"
 
 
 def test_applies_route_changes_to_open_connections(swarm, connect_device, name):

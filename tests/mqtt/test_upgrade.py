@@ -1,36 +1,61 @@
-"""Resumes a session that the release in CELLSWARM_PREVIOUS_BINARY stored."""
+"""Resumes the sessions that earlier releases have stored."""
 
 import os
 
 import dev_cluster
 import pytest
-from raw_client import RawClient
+from raw_client import PUBREC, PUBREL, RawClient
 from support import ONE_SHOT, Swarm, run_swarm, wait_until
 
 
+@pytest.mark.parametrize("variable", ["CELLSWARM_PREVIOUS_BINARY", "CELLSWARM_0_5_0_BINARY"])
 @pytest.mark.parametrize("cell_level", ["a", "+"])
-def test_delivers_the_queued_commands_of_an_older_session_once(tmp_path, monkeypatch, cell_level):
-    if not (previous_binary := os.environ.get("CELLSWARM_PREVIOUS_BINARY")):
-        pytest.skip("CELLSWARM_PREVIOUS_BINARY is not set")
+def test_delivers_the_queued_commands_of_an_older_session_once(
+    tmp_path, monkeypatch, variable, cell_level
+):
+    if not (previous_binary := os.environ.get(variable)):
+        pytest.skip(f"{variable} is not set")
 
-    def connect_client():
-        client = RawClient(swarm.get_port(0))
-        client.open_session(swarm.token, "valve")
-        return client
+    def connect_clients():
+        clients = {client_id: RawClient(swarm.get_port(0)) for client_id in qos_levels}
+        for client_id, client in clients.items():
+            client.open_session(swarm.token, client_id)
+        return clients
 
+    def close_clients():
+        for client in clients.values():
+            client.close_socket()
+        wait_until(lambda: swarm.read_metric("connections") == 0)
+
+    # Each client ID names the state of its second dose.
+    qos_levels = {"unacknowledged": 1, "lost": 2, "held": 2, "released": 2, "finished": 2}
     monkeypatch.setattr(dev_cluster, "BINARY", previous_binary)
     with run_swarm(tmp_path) as swarm:
-        client = connect_client()
-        client.add_subscription(f"cells/recorder/{cell_level}/events/#", 2)
+        swarm.emit_events("a", ("dose", "before the SUBSCRIBE", ONE_SHOT))
+        clients = connect_clients()
+        for client_id, client in clients.items():
+            client.add_subscription(f"cells/recorder/{cell_level}/events/#", qos_levels[client_id])
         swarm.emit_events("a", ("dose", 1, ONE_SHOT))
-        assert client.receive_payloads_until("1") == ["1"]
-        swarm.emit_events("a", ("dose", 2, ONE_SHOT), ("level", 70))
-        assert [client.receive_publish().payload for _ in range(2)] == ["2", "70"]
-        client.close_socket()
-        wait_until(lambda: swarm.read_metric("connections") == 0)
-        swarm.emit_events("a", ("dose", 3, ONE_SHOT))
+        assert all(client.receive_payloads_until("1") == ["1"] for client in clients.values())
+        swarm.emit_events("a", ("dose", 2, ONE_SHOT))
+        assert clients["finished"].receive_payloads_until("2") == ["2"]
+        packet_ids = {id: clients[id].receive_publish().packet_id for id in list(clients)[:4]}
+        clients["released"].send_acknowledgement(PUBREC, packet_ids["released"])
+        clients["released"].expect_acknowledgement(PUBREL, packet_ids["released"])
+        close_clients()
+        swarm.emit_events("a", ("level", 70), ("dose", 3, ONE_SHOT))
     monkeypatch.undo()
     with dev_cluster.run_dev_cluster(tmp_path) as cluster:
         swarm = Swarm(cluster)
-        payloads = connect_client().receive_payloads_until("3", "70")
-        assert [payload for payload in payloads if payload != "70"] == ["2", "3"]
+        clients = connect_clients()
+        for client_id, client in clients.items():
+            held_ids = [packet_ids["held"]] if client_id == "held" else []
+            resent = ["2"] if client_id in ["unacknowledged", "lost"] else []
+            payloads = client.receive_payloads_until("3", unreleased_ids=held_ids)
+            assert payloads == [*resent, "70", "3"], client_id
+        close_clients()
+        swarm.emit_events("a", ("dose", 4, ONE_SHOT))
+        clients = connect_clients()
+        assert all(client.receive_payloads_until("4") == ["70", "4"] for client in clients.values())
+        assert swarm.count_drops("recorder") == {}
+        close_clients()

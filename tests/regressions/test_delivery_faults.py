@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fault_swarm import cut_links
-from known_issues import check_known_issue, known_issue
 from raw_client import (
     PUBACK,
     PUBCOMP,
@@ -22,6 +21,7 @@ from support import ONE_SHOT, pause_nodes, wait_until
 
 # Two sevenths of the session records have a replica on each of three nodes.
 CLIENT_IDS = [f"device-{index}" for index in range(40)]
+DORMANCY_SECONDS = 10
 UNSUBSCRIBE, UNSUBACK = 0xA2, 0xB0
 
 
@@ -239,8 +239,7 @@ def test_a_resumed_wildcard_gets_no_replaced_value_from_a_delayed_push(swarm, co
     assert [client.receive_payloads_until("OFF") for client in clients] == [["OFF"]] * len(clients)
 
 
-@known_issue("a wildcard gets a gap for a deleted cell's value that its failed node has delivered")
-def test_known_issue_no_gap_for_a_value_of_a_failed_node(swarm, connect_raw):
+def test_a_wildcard_gets_no_gap_for_a_value_of_a_failed_node(swarm, connect_raw):
     client = store_session(connect_raw, "logger", "cells/recorder/+/events/#", 1)
     swarm.emit_events("bed", ("level", 1))
     assert client.receive_payloads_until("1") == ["1"]
@@ -248,9 +247,23 @@ def test_known_issue_no_gap_for_a_value_of_a_failed_node(swarm, connect_raw):
     swarm.run_command("cell delete recorder/bed")
     swarm.emit_events("bed", ("level", 2))
     assert connect_raw("logger", 1).receive_payloads_until("2") == ["2"]
-    gap_count = swarm.read_metric("event_gaps_total", 1)
-    assert gap_count <= 1
-    check_known_issue(gap_count == 0, "the session has missed no event, but got a gap")
+    assert swarm.read_metric("event_gaps_total", 1) == 0
+
+
+def test_a_deleted_dose_is_reported_although_the_host_of_its_cell_fails(swarm, connect_raw):
+    name = swarm.find_recorder(
+        lambda replicas: replicas[0] not in [swarm.nodes[0], swarm.nodes[-1]]
+    )
+    host = swarm.list_replicas(f"recorder/{name}")[0]
+    store_session(connect_raw, "doser", "cells/recorder/+/events/#", 2).close_socket()
+    wait_until(lambda: swarm.read_metric("connections") == 0)
+    swarm.emit_events(name, ("dose", 1, ONE_SHOT))
+    swarm.run_command(f"cell delete recorder/{name}")
+    # No request can show that the cell is dormant without waking it.
+    time.sleep(DORMANCY_SECONDS)
+    swarm.kill_nodes([host])
+    connect_raw("doser")
+    wait_until(lambda: swarm.read_metric("event_gaps_total") == 1)
 
 
 def test_an_added_wildcard_gets_no_earlier_command_from_the_feed_of_its_cell(swarm, connect_raw):

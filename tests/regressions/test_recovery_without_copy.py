@@ -1,11 +1,9 @@
 """`recover` must end the expiring values of a cell, also if no copy of it survives."""
 
 import contextlib
-import queue
 import shutil
 
 from fault_swarm import get_node_flag
-from known_issues import check_known_issue, known_issue
 from support import wait_until
 
 LIGHT_SOURCE = """export default {
@@ -14,8 +12,7 @@ LIGHT_SOURCE = """export default {
 FALLBACK_TIMEOUT_SECONDS = 10
 
 
-@known_issue("a relay gets no fallback when its cell restarts without a copy")
-def test_known_issue_recovery_without_a_copy_leaves_a_relay_on(swarm, connect_device):
+def test_recovery_without_a_copy_sends_the_fallback_of_a_relay(swarm, connect_device):
     def recover_cells():
         """The command fails until the wiped nodes have joined."""
         with contextlib.suppress(RuntimeError):
@@ -33,8 +30,4 @@ def test_known_issue_recovery_without_a_copy_leaves_a_relay_on(swarm, connect_de
         shutil.rmtree(get_node_flag(node, "--data-dir"))
     swarm.restart_nodes(replicas)
     wait_until(recover_cells)
-    payload = None
-    with contextlib.suppress(queue.Empty):
-        payload = relay.callbacks["message"].get(timeout=FALLBACK_TIMEOUT_SECONDS)[0].payload
-    assert payload in (None, b"0")
-    check_known_issue(payload == b"0", "the relay got no fallback")
+    assert relay.callbacks["message"].get(timeout=FALLBACK_TIMEOUT_SECONDS)[0].payload == b"0"

@@ -8,10 +8,11 @@ from known_issues import check_known_issue, known_issue
 from raw_client import (
     PINGREQ,
     PINGRESP,
-    PUBLISH,
     PUBREC,
     PUBREL,
     SUBACK,
+    RawClient,
+    decode_publish,
     encode_packet,
     encode_strings,
 )
@@ -68,7 +69,11 @@ def test_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw)
 def test_a_value_that_waits_for_a_command_delays_no_other_cell(swarm, connect_raw):
     failed_nodes = swarm.nodes[2:5]
     doser, relay = [find_cell(swarm, failed_nodes, keeps_majority=True) for _ in range(2)]
-    close_clients(swarm, store_sessions(connect_raw, "+", 2))
+    clients = store_sessions(connect_raw, "+", 2)
+    # A wildcard gets the packet IDs for a cell with its first command.
+    swarm.emit_events(doser, ("dose", 0, ONE_SHOT))
+    expect_payloads(clients, "0")
+    close_clients(swarm, clients)
     swarm.emit_events(doser, ("dose", 1, ONE_SHOT), ("level", 2))
     with pause_nodes(failed_nodes):
         clients = map_concurrently(connect_raw, CLIENT_IDS)
@@ -234,34 +239,37 @@ def test_a_deleted_command_is_reported_without_the_record(swarm, connect_raw, is
     assert swarm.read_metric("event_gaps_total") == len(clients)
 
 
-@known_issue("a command follows a later value if its cell and its record both lose their majority")
-def test_known_issue_no_command_follows_a_later_value_after_a_double_failure(swarm, connect_raw):
+def test_no_command_follows_a_later_value_after_a_double_failure(swarm, connect_raw):
     def is_ready(node):
         return swarm.send_request("GET", "/readyz", node=node)[0] == 200
 
-    def receive_stop(index):
+    def receive_fallback(index):
         clients[index].send_acknowledgement(PUBREC, packet_ids[index])
-        assert clients[index].receive_publish().payload == "2"
+        assert clients[index].receive_publish().payload == "-1"
+
+    def resume_session(index):
+        client = connect_raw(CLIENT_IDS[index], 1)
+        assert client.receive_publish().payload == "0"
+        # The PUBREC may have reached the cell before its outage.
+        while (packet := client.receive_packet())[0] != PUBREL:
+            assert decode_publish(*packet).packet_id == packet_ids[index]
+            client.send_acknowledgement(PUBREC, packet_ids[index])
+        assert client.receive_publish().payload == "2"
 
     failed_nodes = swarm.nodes[2:5]
     name = find_cell(swarm, failed_nodes, keeps_majority=False)
     clients = store_sessions(connect_raw, name, 2)
+    swarm.emit_events(name, ("pump", 0, {"expiresInMs": 600_000, "fallback": -1}))
+    expect_payloads(clients, "0")
     swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
     packet_ids = [client.receive_publish().packet_id for client in clients]
     swarm.kill_nodes(failed_nodes)
-    map_concurrently(receive_stop, range(len(clients)))
+    # The stop waits for the cell, and only the fallback passes the dose.
+    map_concurrently(receive_fallback, range(len(clients)))
     swarm.kill_nodes(swarm.nodes[:1])
     swarm.restart_nodes(failed_nodes)
     wait_until(lambda: all(map(is_ready, swarm.nodes[1:])))
-    first_bytes = map_concurrently(
-        lambda client_id: connect_raw(client_id, 1).receive_packet()[0], CLIENT_IDS
-    )
-    # The first packet is the retained value at QoS 1, or else continues the exchange of the dose.
-    late_count = len(first_bytes) - first_bytes.count(PUBLISH | 3)
-    assert set(first_bytes) <= {PUBLISH | 3, PUBLISH | 12, PUBREL}
-    # Only the sessions whose records have lost their majority may be late: about two sevenths.
-    assert late_count < 30
-    check_known_issue(late_count == 0, f"{late_count} sessions got the dose after the stop")
+    map_concurrently(resume_session, range(len(clients)))
 
 
 def resume_at_minority(swarm, connect_raw, name, client_ids):
@@ -327,8 +335,9 @@ def test_a_cancellation_at_a_minority_is_reported_before_its_value(
             lambda id: sorted(connect_raw(id, 1).receive_payloads_until("4", "5")), CLIENT_IDS
         )
         assert histories == [["3", "4", "5"]] * len(clients)
-        # The first reports were lost with their node.
-        assert swarm.count_drops(doser)["event_gap"] >= 2 * cancelled_count
+        # The first reports, which were lost with their node, are in its log.
+        log = (swarm.directory / f"{minority[0]['name']}.log").read_text()
+        assert "event_gap" in log and swarm.count_drops(doser) == {}
     else:
         expect_payloads(clients, "5")
         assert swarm.read_metric("event_gaps_total", 2) == 2 * cancelled_count
@@ -372,8 +381,7 @@ def test_known_issue_an_ended_session_gets_no_command_across_a_partition(swarm, 
     check_known_issue(excess_count <= 0, f"{excess_count} ended sessions got the dose")
 
 
-@known_issue("a filter whose removal the record lacks returns with commands that a value passed")
-def test_known_issue_dose_follows_stop_after_an_unrecorded_unsubscribe(swarm, connect_raw):
+def test_no_dose_follows_a_stop_after_an_unrecorded_unsubscribe(swarm, connect_raw):
     failed_nodes = swarm.nodes[2:5]
     name = find_cell(swarm, failed_nodes, keeps_majority=True)
     clients = store_sessions(connect_raw, name, 2)
@@ -391,11 +399,44 @@ def test_known_issue_dose_follows_stop_after_an_unrecorded_unsubscribe(swarm, co
             while client.receive_packet()[0] != PINGRESP:
                 pass
         swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("stop", 2))
-        assert all(receive_commands(client, 1) == ["2"] for client in clients)
+        # A filter stays until its record has lost it.
+        first_payloads = [receive_commands(client, 1) for client in clients]
+        assert ["1"] in first_payloads
+        for client, payloads in zip(clients, first_payloads, strict=True):
+            assert payloads == ["2"] or payloads + receive_commands(client, 1) == ["1", "2"]
         swarm.kill_nodes(swarm.nodes[:1])
     swarm.emit_events(name, ("stop", 3))
-    histories = map_concurrently(
-        lambda id: connect_raw(id, 1).receive_payloads_until("3"), CLIENT_IDS
-    )
-    assert all(history in [["3"], ["1", "3"]] for history in histories)
-    check_known_issue(["1", "3"] not in histories, "a session got the dose after the stop")
+    expect_payloads(map_concurrently(lambda id: connect_raw(id, 1), CLIENT_IDS), "3")
+
+
+def test_a_device_that_subscribes_again_needs_no_replica_of_its_record(start_swarm):
+    def connect_client(client_id, node_index=0):
+        client = RawClient(swarm.get_port(node_index))
+        client.open_session(swarm.token, client_id)
+        return client
+
+    def resume_session(client_id):
+        client = connect_client(client_id, swarm.nodes.index(room[1]))
+        client.send_subscribe([topic_filter], 2)
+        payloads = receive_commands(client, 3)
+        client.close_socket()
+        return payloads
+
+    # Three of eleven nodes have no replica of about one record in eight.
+    swarm = start_swarm(node_count=11)
+    name = swarm.find_recorder(lambda replicas: swarm.nodes[-1] in replicas)
+    others = [node for node in swarm.list_replicas(f"recorder/{name}") if node != swarm.nodes[-1]]
+    room = [*others[:2], swarm.nodes[-1]]
+    topic_filter = f"cells/recorder/{name}/events/#"
+    close_clients(swarm, store_sessions(connect_client, name, 2))
+    with swarm.isolate_nodes(room):
+        swarm.emit_events(name, ("dose", 1, ONE_SHOT), ("dose", 2, ONE_SHOT), ("stop", 3))
+        swarm.kill_nodes(room[1:2])
+        swarm.restart_nodes(room[1:2])
+        wait_until(
+            lambda: (
+                swarm.send_request("POST", f"/v1/cells/recorder/{name}/list", node=room[1])[0]
+                == 200
+            )
+        )
+        assert map_concurrently(resume_session, CLIENT_IDS) == [["1", "2", "3"]] * len(CLIENT_IDS)

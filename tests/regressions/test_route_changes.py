@@ -3,7 +3,6 @@
 import time
 
 import pytest
-from known_issues import check_known_issue, known_issue
 from overload_retries import retry_overloaded_requests
 from raw_client import (
     PUBREC,
@@ -58,7 +57,7 @@ def test_no_dose_of_a_returned_route_follows_stop(swarm, connect_raw, connection
     if connection == "resumed_before_stop":
         client.close_socket()
         wait_until(lambda: swarm.read_metric("connections") == 0)
-    swarm.run_command("route remove dose")
+    swarm.run_command("route remove dose --force")
     if connection == "resumed_before_stop":
         swarm.emit_events("a", ("stop", 20))
         time.sleep(OLD_VALUE_SECONDS)
@@ -98,19 +97,19 @@ def test_no_dose_follows_a_value_that_another_cell_has_sent_on_its_topic(swarm, 
     assert client.receive_payloads_until("21") == ["21"]
 
 
-@known_issue("a connected client loses its waiting commands if a wider route replaces theirs")
-def test_known_issue_wider_route_loses_waiting_commands(swarm, connect_raw):
+def test_a_wider_route_keeps_the_waiting_commands(swarm, connect_raw):
     add_event_route(swarm, "dose", "a")
     client = store_session(connect_raw, "doser", "out/#", 2)
     emit_doses(swarm, range(40))
     doses = receive_inflight_doses(client)
     add_event_route(swarm, "dose")
-    wait_for_gap(swarm)
+    # This shows that the connection has the wider route.
+    swarm.emit_events("b", ("dose", -1))
+    assert client.receive_payloads_until("-1") == ["-1"]
     acknowledge_doses(client, doses)
     emit_doses(swarm, [40])
-    dose_count = len(doses) + len(client.receive_payloads_until("40"))
-    assert dose_count <= 41
-    check_known_issue(dose_count == 41, f"{dose_count} of 41 doses arrived")
+    assert client.receive_payloads_until("40") == list(map(str, range(len(doses), 41)))
+    assert swarm.read_metric("event_gaps_total") == 0
 
 
 def emit_burst(swarm, client):
@@ -136,28 +135,23 @@ def test_an_unsubscribe_that_leaves_one_event_name_keeps_a_burst(swarm, connect_
     assert swarm.read_metric("event_gaps_total") == 0
 
 
-@known_issue("a SUBSCRIBE that restarts a feed discards the backlog that its cell does not store")
-def test_known_issue_a_subscribe_loses_a_burst(swarm, connect_raw):
+def test_a_subscribe_keeps_a_burst(swarm, connect_raw):
     client = store_session(connect_raw, "doser", "cells/recorder/+/events/dose", 2)
     doses = emit_burst(swarm, client)
     client.send_subscribe([ALARM_FILTER], 2)
     acknowledge_doses(client, doses)
-    dose_count = len(doses) + 1
-    while receive_commands(client, 1) != ["599"]:
-        dose_count += 1
-    assert dose_count == 600 or (dose_count < 600 and swarm.read_metric("event_gaps_total") > 0)
-    check_known_issue(dose_count == 600, f"{dose_count} of 600 doses arrived")
+    assert receive_commands(client, 600 - len(doses)) == list(map(str, range(len(doses), 600)))
+    assert swarm.read_metric("event_gaps_total") == 0
 
 
-@known_issue("a route that is added again hides the gap of a deleted cell's command")
-def test_known_issue_returned_route_hides_a_gap(swarm, connect_raw):
+def test_a_route_that_returns_keeps_the_gap_of_a_deleted_cell(swarm, connect_raw):
     add_event_route(swarm, "dose")
     store_session(connect_raw, "doser", "out/#", 2).close_socket()
     wait_until(lambda: swarm.read_metric("connections") == 0)
     emit_doses(swarm, [1])
     swarm.run_command("cell delete recorder/a")
-    swarm.run_command("route remove dose")
+    swarm.run_command("route remove dose --force")
     add_event_route(swarm, "dose")
     emit_doses(swarm, [2])
     assert connect_raw("doser").receive_payloads_until("2") == ["2"]
-    check_known_issue(swarm.read_metric("event_gaps_total") > 0, "dose 1 was lost without a gap")
+    assert swarm.read_metric("event_gaps_total") == 1

@@ -91,7 +91,7 @@ pub enum TimerStatus {
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct ForceQuery {
-    /// Proceeds although pending timers or sends may be dropped or fail.
+    /// Proceeds although pending timers, sends or commands may be dropped or fail.
     pub force: bool,
 }
 

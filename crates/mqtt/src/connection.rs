@@ -14,14 +14,16 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use cellswarm_types::{CellError, ErrorCode};
+use futures_util::future::OptionFuture;
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet, PublishAck, PublishAck2};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, Intake, PublishQueue};
 use crate::outbound::Outbound;
 use crate::output_memory::OutputMemory;
 use crate::session::{Session, Signal};
-use crate::session_store::{EntryKey, RecordEvent, RecordWriter, StoredFilters};
+use crate::session_store::{EntryKey, RecordCopy, RecordEvent, RecordWriter};
 use crate::termination::Termination;
 use crate::wire::{CloseReason, FixedHeader, PacketStream, is_failure_code};
 
@@ -40,11 +42,22 @@ const MEAN_VERIFICATION_INTERVAL: Duration = Duration::from_secs(120);
 /// An isolated node that knows none of a session's filters waits this long for the client to use it.
 const FIRST_USE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// What the handshake has settled.
+#[derive(Clone, Copy)]
+pub struct SessionTerms {
+    pub connection_id: u64,
+    pub epoch: ConnectionEpoch,
+    pub expiry_seconds: u32,
+    /// True if CONNACK has reported a session.
+    pub is_resumed: bool,
+}
+
 /// What the inbound and the outbound half of a connection share.
 pub struct Link {
     pub session: Arc<Session>,
     pub packets: PacketStream,
     pub record: RecordWriter,
+    pub terms: SessionTerms,
     pub receive_maximum: Option<NonZeroU16>,
     /// Since when every poll has left packets of the client unread.
     pub throttled_since: Option<Instant>,
@@ -60,6 +73,7 @@ impl Link {
         session: Arc<Session>,
         packets: PacketStream,
         record: RecordWriter,
+        terms: SessionTerms,
         receive_maximum: Option<NonZeroU16>,
     ) -> Self {
         let now = Instant::now();
@@ -67,6 +81,7 @@ impl Link {
             session,
             packets,
             record,
+            terms,
             receive_maximum,
             throttled_since: None,
             now,
@@ -136,13 +151,12 @@ impl Connection {
         publishes: PublishQueue,
         termination: Termination,
         keep_alive: Duration,
-        provisional_filters: Option<StoredFilters>,
+        record_copy: Option<RecordCopy>,
     ) -> Self {
         link.session.server.metrics.connections.inc();
-        let outbound = provisional_filters.map(|filters| {
+        let outbound = record_copy.and_then(|copy| {
             let mut outbound = Box::new(Outbound::new(&link));
-            outbound.load_session_copy(filters);
-            outbound
+            outbound.load_record_copy(&link, copy).is_ok().then_some(outbound)
         });
         let has_unknown_filters =
             outbound.is_none() && link.session.relies_on_stored_session.load(Ordering::Relaxed);
@@ -212,16 +226,16 @@ impl Connection {
     pub async fn close_connection(self: Box<Self>, result: Result<(), CloseReason>) {
         let Self { mut link, mut publishes, outbound, output_memory, termination, .. } = *self;
         publishes.receipts.restore_uncompleted(&mut link.record);
-        if let Some(mut outbound) = outbound {
+        let final_updates = outbound.map(|mut outbound| {
             // The client may reach no other node before its values expire.
             if result == Err(CloseReason::new_isolation()) {
-                outbound.deliveries.send_fallbacks(&mut link, true);
+                outbound.send_fallbacks_early(&mut link);
             }
-            outbound.store_positions(&mut link);
-            outbound.store_completions();
-        }
+            outbound.store_progress(&mut link)
+        });
         drop(output_memory);
-        termination.close_connection(&mut link, publishes, result.err()).await;
+        let closing = termination.close_connection(&mut link, publishes, result.err());
+        tokio::join!(OptionFuture::from(final_updates), closing);
         link.session.server.metrics.connections.dec();
     }
 
@@ -249,20 +263,21 @@ impl Connection {
                 Signal::CatalogChanged => {
                     self.outbound
                         .iter_mut()
-                        .for_each(|outbound| outbound.subscriptions.refresh_routes(session));
+                        .for_each(|outbound| outbound.refresh_routes(&self.link));
                 }
                 Signal::Isolated
                     if self
                         .outbound
                         .as_ref()
-                        .is_some_and(|outbound| outbound.subscriptions.has_unavailable_feed()) =>
+                        .is_some_and(|outbound| outbound.feeds.has_unavailable_feed()) =>
                 {
                     return Err(CloseReason::new_isolation());
                 }
                 Signal::CutOff
-                    if self.outbound.as_ref().is_some_and(|outbound| {
-                        outbound.deliveries.topics.get_next_fallback().is_some()
-                    }) =>
+                    if self
+                        .outbound
+                        .as_ref()
+                        .is_some_and(|outbound| outbound.has_pending_fallback()) =>
                 {
                     return Err(CloseReason::new_isolation());
                 }
@@ -288,7 +303,7 @@ impl Connection {
             }
             if self.outbound.is_some() || !entries.is_empty() {
                 let (outbound, link) = self.get_outbound();
-                outbound.load_entries(link, entries)?;
+                outbound.load_record(link, &entries)?;
             }
         }
         if let Some(time) = self.link.record.get_stall_time().filter(|&time| time > self.link.now) {
@@ -391,12 +406,12 @@ impl Connection {
         let (outbound, link) = self.get_outbound();
         match packet {
             Packet::PublishReceived(ack) if !is_failure_code(ack.reason_code) => {
-                outbound.deliveries.handle_receipt(link, ack.packet_id)
+                outbound.handle_receipt(link, ack.packet_id)
             }
             Packet::PublishAck(PublishAck { packet_id, .. })
             | Packet::PublishReceived(PublishAck { packet_id, .. })
             | Packet::PublishComplete(PublishAck2 { packet_id, .. }) => {
-                outbound.deliveries.handle_completion(&mut link.record, packet_id)
+                outbound.handle_completion(link, packet_id)
             }
             Packet::Subscribe(subscribe) if subscribe.id.is_some() => {
                 let code = DisconnectReasonCode::SubscriptionIdentifiersNotSupported;

@@ -22,6 +22,12 @@ const COUNTER_BITS: u32 = 26;
 )]
 pub struct ConnectionEpoch(u64);
 
+impl From<ConnectionEpoch> for u64 {
+    fn from(epoch: ConnectionEpoch) -> Self {
+        epoch.0
+    }
+}
+
 impl ConnectionEpoch {
     pub fn from_swarm_age(age_ms: u64) -> Self {
         Self(age_ms / RESOLUTION_MS)

@@ -14,13 +14,13 @@ use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason, Packet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MqttServer;
-use crate::connection::{Connection, Link};
+use crate::connection::{Connection, Link, SessionTerms};
 use crate::drops::DropReason;
 use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
 use crate::pattern::is_valid_topic;
 use crate::retry::OPERATION_TIMEOUT;
 use crate::session::Session;
-use crate::session_store::{Claim, ClaimRequest, RecordWriter, StoredFilters};
+use crate::session_store::{Claim, ClaimRequest, RecordCopy, RecordWriter};
 use crate::termination::{CLOSE_TIMEOUT, MAX_SESSION_EXPIRY_SECONDS, Termination};
 use crate::will::Will;
 use crate::wire::PacketStream;
@@ -89,7 +89,7 @@ struct Admission {
     termination: Termination,
     is_session_present: bool,
     /// From a replica, if the record has not answered.
-    provisional_filters: Option<StoredFilters>,
+    record_copy: Option<RecordCopy>,
 }
 
 /// Returns `None` if the connection must be closed.
@@ -115,7 +115,7 @@ pub async fn accept_client(
         );
         return refuse_client(&server, packets, &connect.client_id, error).await;
     }
-    let Admission { session, record, termination, is_session_present, provisional_filters } =
+    let Admission { session, record, termination, is_session_present, record_copy } =
         match admit_client(&server, &mut packets, &connect, arrival, refusal).await {
             Ok(admission) => admission,
             Err(error) => return refuse_client(&server, packets, &connect.client_id, error).await,
@@ -138,13 +138,15 @@ pub async fn accept_client(
         receive_max: MAX_PENDING_PUBLISHES,
         max_qos: QoS::ExactlyOnce,
         subscription_identifiers_available: false,
-        shared_subscription_available: false,
         ..ConnectAck::default()
     });
     let publishes = PublishQueue::new(&session, termination.epoch, is_session_present);
-    let link = Link::new(session, packets, record, connect.receive_max);
+    let Termination { connection_id, epoch, expiry_seconds, .. } = termination;
+    let terms =
+        SessionTerms { connection_id, epoch, expiry_seconds, is_resumed: is_session_present };
+    let link = Link::new(session, packets, record, terms, connect.receive_max);
     let keep_alive = Duration::from_secs(connect.keep_alive.into());
-    Some(Connection::new(link, publishes, termination, keep_alive, provisional_filters).into())
+    Some(Connection::new(link, publishes, termination, keep_alive, record_copy).into())
 }
 
 /// Records a drop for each publish behind the CONNECT of a closed connection, if its token is valid.
@@ -292,7 +294,7 @@ async fn open_session(
         )
     };
     let mut is_provisional = false;
-    let (epoch, is_session_present, claim, provisional_filters) =
+    let (epoch, is_session_present, claim, record_copy) =
         if connect.client_id.is_empty() && will.is_none() && expiry_seconds == 0 {
             (server.convert_to_epoch(0)?, false, None, None)
         } else {
@@ -310,8 +312,8 @@ async fn open_session(
                 ),
                 Err((copy, has_unrecorded_end)) => {
                     let has_copy = copy.is_some();
-                    let filters =
-                        copy.and_then(|copy| copy.into_filters(&server, session.client_key));
+                    let record_copy =
+                        copy.and_then(|copy| copy.into_record(&server, session.client_key));
                     tracing::info!(
                         client = &*session.client_label,
                         "accepting an MQTT client whose session record is unavailable"
@@ -323,13 +325,13 @@ async fn open_session(
                     let known = server.get_announcement(session.client_key);
                     let has_ended = known.has_session_ended() && (has_copy || has_unrecorded_end);
                     let is_present =
-                        may_resume && ((expiry_seconds > 0 && !has_ended) || filters.is_some());
+                        may_resume && ((expiry_seconds > 0 && !has_ended) || record_copy.is_some());
                     session.relies_on_stored_session.store(is_present, Ordering::Relaxed);
                     (
                         request.assign_provisional_epoch()?,
                         is_present,
                         Some(complete_claim(request).boxed()),
-                        filters,
+                        record_copy,
                     )
                 }
             }
@@ -356,11 +358,11 @@ async fn open_session(
         termination.announce_state(&session, false);
     }
     Ok(Admission {
-        record: RecordWriter::new(session.get_record(), claim, is_persistent),
+        record: RecordWriter::new(session.clone(), claim, is_persistent),
         termination,
         session,
         is_session_present,
-        provisional_filters,
+        record_copy,
     })
 }
 

@@ -5,7 +5,7 @@
 //!
 //! A connection passes through `handshake`, `connection` and `termination`. While it is open,
 //! `inbound` runs its publishes and `outbound` sends it events. What must outlive the node is in
-//! the client's replicated `record`.
+//! the client's replicated record, or in a consumer of the cell that has emitted the command.
 
 mod announcements;
 mod connection;
@@ -27,8 +27,8 @@ mod route_table;
 mod server;
 mod session;
 mod session_store;
-mod start_time;
 mod termination;
+mod waiting_commands;
 mod will;
 mod wire;
 

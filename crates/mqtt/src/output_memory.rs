@@ -15,7 +15,7 @@ const UNRESERVED_BYTES: usize = 4 << 10;
 /// A client that takes none of its output for this long must leave [`MIN_FREE_BYTES`] to others.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 /// Holds the current values and the stored events of any one cell.
-const MIN_FREE_BYTES: usize = 512 << 10;
+pub const MIN_FREE_BYTES: usize = 512 << 10;
 
 pub struct OutputMemory {
     reservation: Reservation,

@@ -7,12 +7,12 @@
 
 use cellswarm_api::Route;
 use cellswarm_control::{Catalog, CatalogEntries, ROUTE_PREFIX};
+use cellswarm_delivery::StartTime;
 use cellswarm_types::{ClockReading, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::route::CompiledRoute;
-use crate::start_time::StartTime;
 
 const START_PREFIX: &str = "route-start/";
 const REMOVED_ROUTES_KEY: &str = "removed-routes";

@@ -8,11 +8,13 @@ use cellswarm_control::{
     Catalog, CatalogEntries, Control, Deadline, ROUTE_PREFIX, create_unknown_type_error,
 };
 use cellswarm_types::{CellError, ErrorCode, validate_identifier};
+use tokio::time::timeout;
 
 use crate::pattern::{Captures, Pattern};
 use crate::route::{CompiledRoute, create_invalid_error};
 use crate::route_conflict::{RouteConflict, check_route_conflicts, find_conflict};
 use crate::route_history::{RemovedRoute, edit_routes, find_addition, list_removed_routes};
+use crate::waiting_commands::find_waiting_commands;
 
 pub const MAX_ROUTE_COUNT: usize = 256;
 const MAX_ROUTE_BYTES: usize = 1024;
@@ -55,13 +57,6 @@ impl RouteTable {
             removed_routes: list_removed_routes(&catalog.entries),
             conflict: OnceLock::new(),
         }
-    }
-
-    /// Returns the revision of the last change of the event routes, or 0.
-    pub fn get_event_revision(&self) -> u64 {
-        let additions = self.routes.iter().filter_map(|route| route.addition);
-        let removal = self.removed_routes.first().map(|removed| removed.removal);
-        additions.chain(removal).map(|change| change.revision).max().unwrap_or(0)
     }
 
     pub fn get_conflict(&self) -> Option<&RouteConflict> {
@@ -250,12 +245,52 @@ fn check_destination<'a>(
     }
 }
 
-/// Returns the removed route.
-pub async fn remove_route(
+async fn require_no_waiting_commands(
     control: &Control,
     name: &str,
     deadline: Deadline,
+) -> Result<(), CellError> {
+    let routes = RouteTable::new(&*control.refresh_catalog(deadline).await?);
+    let Some(route) = routes.list_event_routes().find(|route| route.name.as_deref() == Some(name))
+    else {
+        return Ok(());
+    };
+    let advice = "use --force (?force=true), which drops any waiting commands and reports them in `cellswarm route drops`";
+    let search = timeout(
+        deadline.get_remaining_time(),
+        find_waiting_commands(control, &routes, route, deadline),
+    );
+    let topics = search
+        .await
+        .unwrap_or_else(|_| Err(ErrorCode::Unavailable.with_message("the search timed out")));
+    let topics = topics.map_err(|error| {
+        error.code.with_message(format!(
+            "route \"{name}\" was not removed, because its waiting commands are unknown: {}; retry, or {advice}",
+            error.message
+        ))
+    })?;
+    if topics.is_empty() {
+        return Ok(());
+    }
+    let counts =
+        Vec::from_iter(topics.iter().map(|(topic, count)| format!("{count} on {topic:.200}")));
+    Err(ErrorCode::Conflict.with_message(format!(
+        "route \"{name}\" was not removed, because commands wait for MQTT sessions, among them {}; \
+         wait for their devices, or {advice}",
+        counts.join(", ")
+    )))
+}
+
+/// Returns the removed route. Unless `is_forced`, a command that waits for it is a `conflict`.
+pub async fn remove_route(
+    control: &Control,
+    name: &str,
+    is_forced: bool,
+    deadline: Deadline,
 ) -> Result<Route, CellError> {
+    if !is_forced {
+        require_no_waiting_commands(control, name, deadline).await?;
+    }
     let key = format!("{ROUTE_PREFIX}{name}");
     let remove_entry = |entries: &mut CatalogEntries| {
         let route = entries.get::<Route>(&key);

@@ -61,7 +61,7 @@ impl Subscriber {
         if self.last_index.is_none() {
             self.node.queue_job(move |event_loop| event_loop.open_subscriber(subscriber));
         }
-        let index = self.last_index.map_or(0, |index| index.wrapping_add(1));
+        let index = self.get_next_index();
         self.last_index = Some(index);
         let id = SubscriptionId::new(subscriber, index, &interest.cells);
         self.subscriptions
@@ -76,6 +76,23 @@ impl Subscriber {
             self.subscriptions.remove(index);
             self.send_command(SubscriptionCommand::Unsubscribe(id));
         }
+    }
+
+    /// Ends the subscription `id`, but still returns the updates that the node has queued for it.
+    pub fn drain_subscription(&mut self, id: SubscriptionId) {
+        self.send_command(SubscriptionCommand::Unsubscribe(id));
+    }
+
+    /// Returns no further update of the subscription `index`, which has been drained.
+    pub fn forget_subscription(&mut self, index: u32) {
+        if let Ok(position) = self.subscriptions.binary_search(&index) {
+            self.subscriptions.remove(position);
+        }
+    }
+
+    /// Returns the index that the next subscription gets.
+    pub fn get_next_index(&self) -> u32 {
+        self.last_index.map_or(0, |index| index.wrapping_add(1))
     }
 
     /// Fails once the node has stopped, has retired its replica ID, or lacks the memory for a pattern.

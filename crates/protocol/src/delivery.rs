@@ -27,10 +27,8 @@ const RETRY_DELAYS_MS: [u32; 3] = [50, 200, 800];
 const MAX_RELAY_COUNT: usize = 3;
 
 pub(crate) fn classify_request(request: &Request, origin: Origin) -> WorkClass {
-    let is_event_read = matches!(
-        request.operation,
-        Operation::ReadEvents { .. } | Operation::RaiseCommandFloor { .. }
-    );
+    let is_event_read =
+        matches!(request.operation, Operation::ReadEvents { .. } | Operation::AccessConsumer(_));
     if origin != Origin::External || request.cell.is_system() || is_event_read {
         WorkClass::Committed
     } else {

@@ -280,6 +280,11 @@ pub struct EventBatch {
     pub gap: Option<FencingToken>,
     /// Unless empty, has the last event of each name in `gap`, which only deletions have caused.
     pub deleted_events: Vec<DeletedEvent>,
+    /// With `current_values`: the last one-shot command of each name in the batch, and the last one
+    /// before it or dropped, without payloads. An empty name stands for dropped commands of any name.
+    pub last_commands: Vec<Event>,
+    /// A reader that has all events up to this version misses none before the batch, except in `gap`.
+    pub base_version: Version,
     /// The token after which the stream continues.
     pub cursor: FencingToken,
 }
@@ -288,7 +293,7 @@ impl EventBatch {
     /// Returns the heap memory of its events and ended values.
     pub fn estimate_memory_bytes(&self) -> usize {
         let events = self.events.iter().chain(self.current_values.iter().flatten());
-        let events = events.chain(&self.expired_commands);
+        let events = events.chain(&self.expired_commands).chain(&self.last_commands);
         let ended_bytes =
             self.ended_values.iter().map(|value| size_of_val(value) + value.name.len());
         events.map(Event::estimate_memory_bytes).chain(ended_bytes).sum()
@@ -305,6 +310,8 @@ impl EventBatch {
             cancellation_horizon: FencingToken::default(),
             gap: None,
             deleted_events: Vec::new(),
+            last_commands: Vec::new(),
+            base_version: 0,
             cursor,
         }
     }

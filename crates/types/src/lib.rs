@@ -6,8 +6,10 @@
 mod base;
 mod clock;
 pub mod codec;
+mod consumer;
 mod delivery_log;
 mod delta;
+mod dense_map;
 mod error;
 mod event;
 mod failure;
@@ -35,8 +37,10 @@ mod value;
 
 pub use base::*;
 pub use clock::*;
+pub use consumer::*;
 pub use delivery_log::*;
 pub use delta::*;
+pub use dense_map::*;
 pub use error::*;
 pub use event::*;
 pub use failure::*;

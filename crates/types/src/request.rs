@@ -7,10 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupNumber, CellError, CellId, CellName, CommandDelivery, Config, CurrentValues,
-    DeploymentNumber, ErrorCode, ErrorRecord, Event, EventPosition, EventStream, Expiry,
-    FencingToken, KeyState, MessageId, ReplicaId, SendAttempt, SwarmTime, TimerDescription,
-    Version, codec,
+    BackupNumber, CellError, CellId, CellName, Config, ConsumerRequest, CurrentValues,
+    DeploymentNumber, ErrorCode, ErrorRecord, Event, EventPosition, EventStream, Expiry, KeyState,
+    MessageId, ReplicaId, SendAttempt, SwarmTime, TimerDescription, Version, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,14 +91,8 @@ pub enum Operation {
     RaiseGeneration { generation: u64 },
     /// Starts the timers and sends that a restore has suspended.
     Resume,
-    /// Records that one connection of an MQTT client has cancelled its undelivered commands up to
-    /// `token`, and merges `deliveries` into the client's [`crate::DeliveryLog`]. Returns that log.
-    RaiseCommandFloor {
-        client_key: [u8; 16],
-        connection_id: u64,
-        token: FencingToken,
-        deliveries: Box<[CommandDelivery]>,
-    },
+    /// Reads, claims or updates one of the cell's consumers. Returns [`crate::ConsumerReply`].
+    AccessConsumer(Box<ConsumerRequest>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -200,6 +200,8 @@ pub struct Interest {
     /// Asks for [`EventBatch::current_values`] in the first batch of each cell that has earlier
     /// events, and after each gap.
     pub includes_current_values: bool,
+    /// A pattern also reads the cells that were deleted from this time on, although it starts later.
+    pub deleted_since: Option<SwarmTime>,
 }
 
 impl Interest {
@@ -212,6 +214,7 @@ impl Interest {
             start: EventPosition::Now,
             calendar_start: None,
             includes_current_values: false,
+            deleted_since: None,
         }
     }
 }
@@ -237,6 +240,7 @@ pub struct Update {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "nearly every update is a batch")]
 pub enum UpdateKind {
     /// A subscription to one cell starts with the batch of a quorum read, which may be empty.
     Batch(EventBatch),

@@ -51,6 +51,9 @@ enum Action {
     Remove {
         /// Name from `route list`
         name: String,
+        /// Also if one-shot commands wait for it, which are then dropped and reported
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -68,8 +71,8 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
         Action::Drops => {
             output.print_result(&client.get_json(paths::MQTT_DROPS).await?, format_drops)
         }
-        Action::Remove { name } => {
-            let path = format_path(paths::ROUTE, &[&name]);
+        Action::Remove { name, force } => {
+            let path = format!("{}?force={force}", format_path(paths::ROUTE, &[&name]));
             let route: Route = client.send_bytes(Method::DELETE, &path, Default::default()).await?;
             output.print_result(&route, |_| format!("Removed the route {name}."))
         }

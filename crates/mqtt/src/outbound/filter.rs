@@ -2,17 +2,19 @@
 
 use bytes::Bytes;
 use cellswarm_control::Credential;
-use cellswarm_types::{CellError, CellName, CellPattern, CellSelector, ClockReading, Event};
+use cellswarm_delivery::StartTime;
+use cellswarm_types::{CellError, CellName, CellPattern, CellSelector};
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::SubscribeAckReason;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::pattern::{Captures, is_hidden_from_filter};
 use crate::route::CompiledRoute;
-use crate::route_history::{RemovedRoute, RouteChange};
 use crate::route_table::{RouteTable, may_serve};
 use crate::session_store::{decode_value, encode_value};
-use crate::start_time::StartTime;
+
+pub const SHARE_PREFIX: &str = "$share/";
 
 /// This format is stored.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -48,39 +50,55 @@ impl StoredFilter {
 }
 
 pub struct Filter {
+    /// With its share name, if it has one.
     pub text: Box<str>,
-    pub options: FilterOptions,
-    /// The number of the last change of filters at which it asked for current values, or 0.
-    pub replay_number: u32,
-    /// It gets no earlier command, although its feed may have an earlier position.
+    pub state: FilterState,
+    /// It gets no earlier command.
     pub start_time: Option<StartTime>,
-    /// True if it comes from one replica of a record that is not loaded yet.
-    pub is_provisional: bool,
 }
 
-impl Filter {
-    /// Returns a filter that only serves to find the events of `topic`.
-    pub fn from_topic(topic: &str) -> Self {
-        let options = FilterOptions {
-            qos: QoS::AtMostOnce,
-            retains_as_published: false,
-            receives_current_values: false,
-        };
-        Self {
-            text: topic.into(),
-            options,
-            replay_number: 0,
-            start_time: None,
-            is_provisional: false,
-        }
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FilterState {
+    pub options: FilterOptions,
+    /// See [`cellswarm_delivery::FilterMatch`].
+    pub start_number: u32,
+    pub replay_number: u32,
+    pub source: FilterSource,
+}
+
+impl FilterState {
+    /// Returns the state of a filter that the client has just subscribed to, before the feed `number`.
+    pub fn new(options: FilterOptions, number: u32) -> Self {
+        Self { options, start_number: number, replay_number: number, source: FilterSource::Client }
     }
 }
 
-/// The events that one filter needs from one route.
-pub struct Source {
-    pub cells: CellSelector,
-    pub event_name: Option<Box<str>>,
-    pub route_addition: Option<RouteChange>,
+/// From where the connection knows a filter and its start.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum FilterSource {
+    /// A SUBSCRIBE. While the record is not loaded, that may have an earlier start.
+    Client,
+    /// One replica of a record that is not loaded.
+    Copy,
+    /// A SUBSCRIBE that has repeated a filter of the copy.
+    ClientAndCopy,
+    Record,
+}
+
+/// Returns the share name of a shared subscription, and the filter without it.
+pub fn split_share_name(text: &str) -> (Option<&str>, &str) {
+    let parts = text.strip_prefix(SHARE_PREFIX).and_then(|remainder| remainder.split_once('/'));
+    parts.map_or((None, text), |(share_name, filter)| (Some(share_name), filter))
+}
+
+/// The result is stored.
+pub fn hash_filter(text: &str) -> u64 {
+    xxh3_64(text.as_bytes())
+}
+
+/// A share name and a filter together name a group (MQTT 5, section 4.8.2).
+pub fn get_group(text: &str) -> Option<u64> {
+    split_share_name(text).0.map(|_| hash_filter(text))
 }
 
 /// A filter that overlaps no route is accepted, because devices subscribe to many topics of their
@@ -88,27 +106,23 @@ pub struct Source {
 pub fn resolve_sources(
     routes: &RouteTable,
     credential: &Credential,
-    filter: &str,
-) -> Result<Vec<Source>, SubscribeAckReason> {
-    let (mut sources, mut refusal) = (Vec::new(), None);
+    text: &str,
+) -> Result<Vec<CellSelector>, SubscribeAckReason> {
+    let (mut sources, mut refusal, (_, filter)) = (Vec::new(), None, split_share_name(text));
     for (route, captures) in routes.match_filter(filter) {
         match resolve_source(route, &captures, credential) {
             Ok(source) => sources.push(source),
             Err(reason) => refusal = Some(reason),
         }
     }
-    if sources.iter().any(|source| source.event_name != sources[0].event_name) {
-        // The routes may share a topic, and only one feed keeps their events in order.
-        sources.iter_mut().for_each(|source| source.event_name = None);
-    }
     refusal.filter(|_| sources.is_empty()).map_or(Ok(sources), Err)
 }
 
-fn resolve_source(
+pub fn resolve_source(
     route: &CompiledRoute,
     captures: &Captures,
     credential: &Credential,
-) -> Result<Source, SubscribeAckReason> {
+) -> Result<CellSelector, SubscribeAckReason> {
     let is_known = |name: &str| {
         let mut event_captures =
             route.cell.list_capture_names().chain(route.target.list_capture_names());
@@ -117,15 +131,7 @@ fn resolve_source(
     if !route.topic.list_capture_names().all(is_known) {
         return Err(SubscribeAckReason::WildcardSubscriptionsNotSupported);
     }
-    let cells = match route.cell.render_text(captures) {
-        Some(name) => name.parse().map(CellSelector::Cell),
-        None => route
-            .cell
-            .render_with_default(captures, "*")
-            .parse::<CellPattern>()
-            .map(CellSelector::Pattern),
-    };
-    let cells = cells.map_err(|_| SubscribeAckReason::TopicFilterInvalid)?;
+    let cells = select_cells(route, captures).ok_or(SubscribeAckReason::TopicFilterInvalid)?;
     let is_authorized = match &cells {
         CellSelector::Cell(cell) => credential.covers_cell(cell),
         CellSelector::Pattern(pattern) => {
@@ -133,104 +139,45 @@ fn resolve_source(
             type_pattern.contains('*') || credential.covers_type(type_pattern)
         }
     };
-    let event_name = route.target.render_text(captures).map(Box::from);
-    let source = Source { cells, event_name, route_addition: route.addition };
-    is_authorized.then_some(source).ok_or(SubscribeAckReason::NotAuthorized)
+    is_authorized.then_some(cells).ok_or(SubscribeAckReason::NotAuthorized)
 }
 
-/// One topic of an event, with the combined options of all filters that match it (MQTT-3.3.4-2).
-pub struct TopicMatch<'a> {
-    pub route: &'a CompiledRoute,
-    pub topic: String,
-    pub qos: QoS,
-    pub retains_as_published: bool,
-    pub replay_number: u32,
-    /// From then on, a filter and a route have both existed.
-    pub start_time: Option<StartTime>,
-}
-
-impl TopicMatch<'_> {
-    pub fn starts_after(&self, event: &Event, clock: &ClockReading) -> bool {
-        self.start_time.is_some_and(|start| start.follows_event(event, clock))
-    }
-}
-
-/// True if a route that has since been removed gave `command` the topic `topic` under `filters`.
-pub fn was_routed(
-    routes: &RouteTable,
-    filters: &[Filter],
-    command: (&CellName, &Event),
-    topic: &str,
-    clock: &ClockReading,
-) -> bool {
-    find_route_removal(routes, filters, command, topic, clock).is_some()
-}
-
-/// Returns the removal of the route for which [`was_routed`] is true.
-pub fn find_route_removal(
-    routes: &RouteTable,
-    filters: &[Filter],
-    (cell, command): (&CellName, &Event),
-    topic: &str,
-    clock: &ClockReading,
-) -> Option<RouteChange> {
-    let removed = routes.removed_routes.iter().find(|RemovedRoute { route, removal }| {
-        removal.time.follows_event(command, clock)
-            && match_routes([route], filters, cell, &command.name)
-                .iter()
-                .any(|matched| matched.topic == topic && !matched.starts_after(command, clock))
-    });
-    removed.map(|removed| removed.removal)
-}
-
-pub fn match_event<'a>(
-    routes: &'a RouteTable,
-    filters: &[Filter],
-    cell: &CellName,
-    event_name: &str,
-) -> Vec<TopicMatch<'a>> {
-    match_routes(routes.list_event_routes(), filters, cell, event_name)
-}
-
-fn match_routes<'a>(
-    routes: impl IntoIterator<Item = &'a CompiledRoute>,
-    filters: &[Filter],
-    cell: &CellName,
-    event_name: &str,
-) -> Vec<TopicMatch<'a>> {
-    let mut matches: Vec<TopicMatch> = Vec::new();
-    for route in routes {
-        let captures = route.target.match_text(event_name, Captures::default());
-        let Some(captures) =
-            captures.and_then(|captures| route.cell.match_text(cell.as_str(), captures))
-        else {
-            continue;
-        };
-        for &Filter { ref text, options, replay_number, start_time, .. } in filters {
-            let topic = route
-                .topic
-                .match_filter(text, captures.clone())
-                .and_then(|captures| route.topic.render_text(&captures));
-            let Some(topic) = topic
-                .filter(|topic| may_serve(route, topic) && !is_hidden_from_filter(topic, text))
-            else {
-                continue;
-            };
-            let FilterOptions { qos, retains_as_published, .. } = options;
-            let start_time =
-                StartTime::select_later(start_time, route.addition.map(|change| change.time));
-            let matched =
-                TopicMatch { route, topic, qos, retains_as_published, replay_number, start_time };
-            match matches.iter_mut().find(|other| other.topic == matched.topic) {
-                None => matches.push(matched),
-                Some(other) => {
-                    other.qos = other.qos.max(qos);
-                    other.retains_as_published |= retains_as_published;
-                    other.replay_number = other.replay_number.max(replay_number);
-                    other.start_time = StartTime::select_earlier(other.start_time, start_time);
-                }
-            }
+/// Returns the cells of `route` for a filter that has given `captures`.
+pub fn select_cells(route: &CompiledRoute, captures: &Captures) -> Option<CellSelector> {
+    let cells = match route.cell.render_text(captures) {
+        Some(name) => name.parse().map(CellSelector::Cell),
+        None => {
+            let pattern = route.cell.render_with_default(captures, "*").parse::<CellPattern>();
+            pattern.map(CellSelector::Pattern)
         }
+    };
+    cells.ok()
+}
+
+/// The topics that one route gives one event. There are several if only a filter can supply a capture.
+pub struct EventTopics<'a> {
+    route: &'a CompiledRoute,
+    captures: Captures<'a>,
+}
+
+pub fn list_topics<'a>(
+    route: &'a CompiledRoute,
+    cell: &'a CellName,
+    event_name: &'a str,
+) -> Option<EventTopics<'a>> {
+    let captures = route.target.match_text(event_name, Captures::default())?;
+    Some(EventTopics { route, captures: route.cell.match_text(cell.as_str(), captures)? })
+}
+
+impl EventTopics<'_> {
+    pub fn get_only_topic(&self) -> Option<String> {
+        self.route.topic.render_text(&self.captures)
     }
-    matches
+
+    /// Returns the topic that `filter`, which has no share name, selects.
+    pub fn match_filter(&self, filter: &str) -> Option<String> {
+        let captures = self.route.topic.match_filter(filter, self.captures.reborrow())?;
+        let topic = self.route.topic.render_text(&captures)?;
+        (may_serve(self.route, &topic) && !is_hidden_from_filter(&topic, filter)).then_some(topic)
+    }
 }

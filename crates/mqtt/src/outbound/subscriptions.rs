@@ -1,18 +1,21 @@
-//! The topic filters of one connection, the feeds that serve them, and their SUBACK packets.
+//! The topic filters of one connection, and their SUBACK and UNSUBACK packets.
 //!
 //! # Invariant
 //!
-//! A feed starts at its stored position, or else when its first filter and route both existed. It starts
-//! at the present only while the SUBACK of all its filters waits for it.
+//! A filter's start never changes, except that it restarts when its QoS rises from 0. A filter is removed
+//! only once the record has lost it, so it cannot return with commands that later events have passed.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_node::{Subscriber, is_under_memory_pressure};
+use bytes::Bytes;
+use cellswarm_control::Reservation;
+use cellswarm_delivery::{Delivery, FilterMatch, FilterStart, Match, Qos, StartTime};
+use cellswarm_node::is_under_memory_pressure;
 use cellswarm_types::{
-    CalendarStart, CellError, CellId, CellPattern, CellSelector, EventPosition, FencingToken,
-    SubscriptionId, SwarmTime,
+    COMMAND_RETENTION_MS, CellError, CellName, CellSelector, ClockReading, Event, SwarmTime,
 };
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{
@@ -20,161 +23,138 @@ use rmqtt_codec::v5::{
     Unsubscribe, UnsubscribeAck, UnsubscribeAckReason,
 };
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::feed::{Feed, FeedState, hash_event_name};
-use super::filter::{Filter, FilterOptions, Source, StoredFilter, resolve_sources};
+use super::feeds::Feeds;
+use super::filter::{
+    Filter, FilterOptions, FilterSource, FilterState, SHARE_PREFIX, StoredFilter, get_group,
+    hash_filter, list_topics, resolve_source, resolve_sources, select_cells, split_share_name,
+};
 use super::filter_list::FilterList;
-use super::session_copy::SessionCopy;
+use super::legacy_progress::LegacyRecord;
 use crate::connection::Link;
 use crate::drops::DropReason;
+use crate::epoch::ConnectionEpoch;
+use crate::output_memory::MIN_FREE_BYTES;
 use crate::pattern::{Captures, is_valid_filter};
 use crate::route_history::RemovedRoute;
-use crate::route_table::{RESERVED_TOPIC_PREFIX, RouteTable};
-use crate::session::Session;
-use crate::session_store::{EntryKey, RecordWriter, Revision, decode_value};
-use crate::start_time::StartTime;
+use crate::route_table::{RESERVED_TOPIC_PREFIX, RouteTable, may_serve};
+use crate::session_store::{EntryKey, Revision, decode_value};
 
-const MAX_FILTER_COUNT: usize = 128;
+const MAX_FILTER_COUNT: usize = 8192;
 /// The limit for new filters while the node is short of memory.
 const MAX_FILTER_COUNT_UNDER_PRESSURE: usize = 4;
-const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 2 * MAX_FILTER_COUNT;
+/// Further filters are charged to the token's memory, with their text and [`BYTES_PER_FILTER`].
+const UNCHARGED_FILTER_COUNT: usize = 128;
+const BYTES_PER_FILTER: usize = 160;
+const MAX_PENDING_ACKNOWLEDGEMENTS: usize = 256;
 /// A Mosquitto bridge sends one UNSUBSCRIBE for each outgoing topic before its SUBSCRIBE.
 const MAX_PENDING_UNSUBSCRIBES: usize = 1024;
-const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// No change of routes is confirmed within this time unless a node has adopted it.
-const MIN_ANNOUNCEMENT_MS: u64 = 250;
+/// How often a connection checks whether its node has regained its peers or its routes.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Finding the unused feeds resolves all filters, so it waits this long for each.
+const SWEEP_DELAY_PER_FILTER: Duration = Duration::from_micros(100);
 
-/// What all filters need from one cell or pattern.
-struct MergedSource {
-    source: Source,
-    /// True if a filter asks for the current values.
-    is_replayed: bool,
-    has_new_filter: bool,
-    /// When its first filter and route both existed.
-    start_time: StartTime,
-    /// The earliest start with a route that the positions do not take into account.
-    new_route_time: Option<SwarmTime>,
+/// An UNSUBSCRIBE that waits for the record.
+struct Removal {
+    revision: Revision,
+    texts: Vec<Box<str>>,
+    acknowledgement: UnsubscribeAck,
 }
 
-/// After a change of filters or routes, [`Self::update_feeds`] must precede the next event.
+/// After a change of filters or routes, [`Self::apply_changes`] must precede the next event.
 pub struct Subscriptions {
-    pub subscriber: Subscriber,
     pub routes: Arc<RouteTable>,
-    pub filters: FilterList,
-    /// What a replica has supplied, until the record is loaded.
-    pub session_copy: Option<Box<SessionCopy>>,
-    pub feeds: Vec<Feed>,
-    /// Of the feeds that resume from a time, by hash of the source.
-    pub calendar_starts: BTreeMap<CellId, CalendarStart>,
-    /// No feed of this connection started earlier.
+    filters: FilterList,
+    /// Set once the filters exceed [`UNCHARGED_FILTER_COUNT`].
+    reservation: Option<Box<Reservation>>,
+    legacy: Option<Box<LegacyRecord>>,
+    /// When the connection began.
     pub start_time: StartTime,
-    /// By hash of the filter: when this connection last raised its QoS from 0. That is its stored start.
-    upgrade_times: BTreeMap<u64, StartTime>,
-    /// The start of the first filter that was added since `update_feeds`.
-    new_filter_time: Option<SwarmTime>,
-    /// The start of the first filter whose SUBACK is pending.
-    unacknowledged_time: Option<SwarmTime>,
+    creation_time: Instant,
+    /// No filter has started earlier. `None` precedes every event.
+    min_start: Option<StartTime>,
+    /// The same in swarm time for the stored filters, whatever their QoS.
+    min_stored_time: SwarmTime,
+    /// Until the record is loaded: the filters that its copy lacks have started later.
+    copy_end: Option<StartTime>,
+    /// The epoch of the session's first connection, or a lower bound of it.
+    pub session_epoch: ConnectionEpoch,
+    is_epoch_stored: bool,
+    /// True once a filter has topics other than the built-in ones.
+    depends_on_routes: bool,
+    /// Since when commands have been selected with routes that may be outdated.
+    stale_routes_time: Cell<Option<Instant>>,
+    /// True once the node has seen no majority of the members while the record was not loaded.
+    was_isolated: bool,
+    has_changes: bool,
+    /// The sources that have lost a filter or route, and when to end the feeds that no other needs.
+    released_sources: Vec<CellSelector>,
+    sweep_time: Option<Instant>,
+    removals: VecDeque<Removal>,
+    /// SUBACK packets, which wait for new feeds to start and for `revision`.
+    acknowledgements: Vec<Packet>,
+    /// The last change of a filter.
+    revision: Revision,
     /// From then on, every node's clock has passed the starts of the new filters.
     start_deadline: Option<Instant>,
-    /// See [`EntryKey::RouteRevision`].
-    pub route_revision: u64,
-    /// The `route_revision` of the loaded record, until the routes are confirmed.
-    resumed_revision: Option<u64>,
-    /// When a filter last lost a route. An earlier event may no longer belong to its topic.
-    pub route_removal_time: Option<SwarmTime>,
-    /// False while a quorum read of the routes is pending.
-    are_routes_confirmed: bool,
-    /// When a feed of the session last got a batch. No position has passed a later event.
-    pub read_time: SwarmTime,
-    /// True until `update_feeds` has applied the loaded record.
-    is_loading: bool,
-    /// Counts the calls of `update_feeds`, from 1.
-    change_number: u32,
-    has_changes: bool,
-    /// The positions of a resumed session, until their feeds exist or the routes are confirmed.
-    stored_positions: BTreeMap<CellId, EventPosition>,
-    /// The positions of the lagging feeds that have lost their routes, in case those are added again.
-    /// The flag is true for a pattern.
-    unrouted_positions: BTreeMap<CellId, (EventPosition, bool)>,
-    /// By cell: the last event that a pattern has left to the feed of that cell.
-    pub delegated_tokens: BTreeMap<CellId, FencingToken>,
-    /// UNSUBACK packets. Each waits for its revision, or the filter would return at a resumption.
-    unsubscribe_acknowledgements: VecDeque<(Revision, Packet)>,
-    /// The last deletion of a filter.
-    unsubscribe_revision: Revision,
-    /// SUBACK packets, which wait for new feeds to start and for `revision`.
-    acknowledgements: VecDeque<Packet>,
-    pub revision: Revision,
+    /// True if a pending SUBACK also waits for that.
+    awaits_start: bool,
 }
 
-pub fn format_source_topic(cells: &CellSelector) -> String {
-    match cells {
-        CellSelector::Cell(cell) => format!("{RESERVED_TOPIC_PREFIX}{cell}/events/#"),
-        CellSelector::Pattern(pattern) => format!("{RESERVED_TOPIC_PREFIX}{pattern}/events/#"),
-    }
+fn is_valid_subscription(text: &str) -> bool {
+    let (share_name, filter) = split_share_name(text);
+    let is_valid_name = |name: &str| !name.is_empty() && !name.contains(['+', '#']);
+    is_valid_filter(text)
+        && !filter.is_empty()
+        && share_name.map_or(!text.starts_with(SHARE_PREFIX), is_valid_name)
 }
 
-/// Where a pattern starts or continues. A new feed of one of its cells starts no later, or it would pass
-/// the commands that the pattern has not read.
-struct PatternPosition<'a> {
-    pattern: &'a CellPattern,
-    time: SwarmTime,
-    is_lagging: bool,
-    /// True if the pattern has no feed yet.
-    is_new: bool,
+fn find_entry<'a>(entries: &'a [(EntryKey, Bytes)], key: &EntryKey) -> Option<&'a Bytes> {
+    entries.iter().find(|(other, _)| other == key).map(|(_, value)| value)
 }
 
-fn may_overlap(pattern: &CellPattern, cells: &CellSelector) -> bool {
-    match cells {
-        CellSelector::Cell(cell) => pattern.matches_cell(cell),
-        CellSelector::Pattern(other) => {
-            let (other_type, _) = other.split_parts();
-            other_type.contains('*') || pattern.matches_type(other_type)
-        }
-    }
-}
-
-fn read_start_time(session: &Session) -> StartTime {
-    StartTime::new(&session.server.control.node().read_clock())
+fn get_swarm_time(start: &Option<StartTime>) -> Option<SwarmTime> {
+    start.map(|start| start.swarm_time)
 }
 
 impl Subscriptions {
-    pub fn new(session: &Session) -> Self {
+    pub fn new(link: &Link) -> Self {
+        let (server, terms) = (&link.session.server, &link.terms);
+        let start_time = StartTime::new(&server.control.node().read_clock());
+        let is_session_unknown = terms.is_resumed && !link.record.is_loaded();
         Self {
-            subscriber: session.server.control.node().create_subscriber(),
-            routes: session.server.get_routes(),
+            routes: server.get_routes(),
             filters: FilterList::default(),
-            session_copy: None,
-            feeds: Vec::new(),
-            calendar_starts: BTreeMap::new(),
-            start_time: read_start_time(session),
-            upgrade_times: BTreeMap::new(),
-            new_filter_time: None,
-            unacknowledged_time: None,
-            start_deadline: None,
-            route_revision: 0,
-            resumed_revision: None,
-            route_removal_time: None,
-            are_routes_confirmed: true,
-            read_time: 0,
-            is_loading: false,
-            change_number: 1,
+            reservation: None,
+            legacy: None,
+            start_time,
+            creation_time: link.now,
+            min_start: Some(start_time),
+            min_stored_time: if is_session_unknown { 0 } else { start_time.swarm_time },
+            copy_end: None,
+            session_epoch: match is_session_unknown {
+                true => server.get_announcement(link.session.client_key).min_session_epoch,
+                false => terms.epoch,
+            },
+            is_epoch_stored: false,
+            depends_on_routes: false,
+            stale_routes_time: Cell::new(None),
+            was_isolated: false,
             has_changes: false,
-            stored_positions: BTreeMap::new(),
-            unrouted_positions: BTreeMap::new(),
-            delegated_tokens: BTreeMap::new(),
-            unsubscribe_acknowledgements: VecDeque::new(),
-            unsubscribe_revision: Revision::default(),
-            acknowledgements: VecDeque::new(),
+            released_sources: Vec::new(),
+            sweep_time: None,
+            removals: VecDeque::new(),
+            acknowledgements: Vec::new(),
             revision: Revision::default(),
+            start_deadline: None,
+            awaits_start: false,
         }
     }
 
     /// True if the connection must read no further SUBSCRIBE or UNSUBSCRIBE now.
     pub fn is_full(&self) -> bool {
         self.acknowledgements.len() >= MAX_PENDING_ACKNOWLEDGEMENTS
-            || self.unsubscribe_acknowledgements.len() >= MAX_PENDING_UNSUBSCRIBES
+            || self.removals.len() >= MAX_PENDING_UNSUBSCRIBES
     }
 
     /// True if a new filter could miss the command that a PUBLISH causes now, or one that
@@ -183,153 +163,171 @@ impl Subscriptions {
         self.start_deadline.is_some_and(|deadline| now < deadline)
     }
 
-    /// True unless a quorum read of its cells will define where the new filter `text` starts.
-    fn starts_by_clock(&self, link: &Link, text: &str) -> bool {
-        let sources = resolve_sources(&self.routes, &link.session.credential, text);
-        sources.unwrap_or_default().iter().any(|Source { cells, .. }| {
-            let id = cells.compute_id();
-            matches!(cells, CellSelector::Pattern(_))
-                || !link.record.is_loaded()
-                || self
-                    .feeds
-                    .iter()
-                    .any(|feed| feed.is_pattern || feed.subscription.selector_id() == id)
-        })
-    }
-
-    /// Returns a start that the clocks of all nodes place after the SUBSCRIBE and before its SUBACK.
-    fn schedule_start(&mut self, link: &Link) -> StartTime {
-        let clock = link.session.server.control.node().read_clock();
-        let margin = clock.get_ordering_margin();
-        self.start_deadline = self.start_deadline.max(Some(Instant::now() + 2 * margin));
-        StartTime::new(&clock.add_duration(margin))
-    }
-
-    pub fn has_unavailable_feed(&self) -> bool {
-        self.feeds.iter().any(|feed| feed.state == FeedState::Unavailable)
-    }
-
-    pub fn find_feed_index(&self, subscription: SubscriptionId) -> Option<usize> {
-        self.feeds.iter().position(|feed| feed.subscription == subscription)
+    /// Includes the cells of a removed route that may still have commands to report.
+    fn list_sources(&self, link: &Link, text: &str) -> Vec<CellSelector> {
+        let min_time = link.session.server.get_swarm_time().saturating_sub(COMMAND_RETENTION_MS);
+        let min_time = min_time.max(get_swarm_time(&self.min_start).unwrap_or(0));
+        let removed = self
+            .routes
+            .removed_routes
+            .iter()
+            .filter(|removed| removed.removal.time.swarm_time >= min_time);
+        let removed_sources = removed.filter_map(|RemovedRoute { route, .. }| {
+            let (_, filter) = split_share_name(text);
+            let captures = route
+                .topic
+                .match_filter(filter, Captures::default())
+                .filter(|_| may_serve(route, filter))?;
+            resolve_source(route, &captures, &link.session.credential).ok()
+        });
+        let current =
+            resolve_sources(&self.routes, &link.session.credential, text).unwrap_or_default();
+        current.into_iter().chain(removed_sources).collect()
     }
 
     pub fn handle_subscribe(
         &mut self,
         link: &mut Link,
-        Subscribe { packet_id, topic_filters, .. }: Subscribe,
+        (feeds, delivery): (&mut Feeds, &mut Delivery),
+        subscribe: Subscribe,
     ) {
-        let mut filters = self.filters.decode();
-        let needs_margin = self.is_filter_starting(link.now)
-            || topic_filters.iter().any(|(text, _)| {
-                filters.iter().all(|filter| *filter.text != **text)
-                    && self.starts_by_clock(link, text)
-            });
-        let now =
-            if needs_margin { self.schedule_start(link) } else { read_start_time(&link.session) };
+        // The clocks of all nodes place this start after the SUBSCRIBE, and before the deadline.
+        let clock = link.session.server.control.node().read_clock();
+        let margin = clock.get_ordering_margin();
+        let start = (StartTime::new(&clock.add_duration(margin)), Instant::now() + 2 * margin);
         let add_filter = |(text, options): &(_, SubscriptionOptions)| {
             let text: &str = AsRef::as_ref(text);
-            self.add_filter(link, &mut filters, text, *options, now).unwrap_or_else(|refusal| {
-                let reason = DropReason::new("subscription_refused", format!("{refusal:?}"));
-                link.session.record_skipped_delivery(text, &reason);
-                refusal
-            })
+            self.add_filter(link, (feeds, delivery), text, *options, start).unwrap_or_else(
+                |refusal| {
+                    let reason = DropReason::new("subscription_refused", format!("{refusal:?}"));
+                    link.session.record_skipped_delivery(text, &reason);
+                    refusal
+                },
+            )
         };
-        let status = topic_filters.iter().map(add_filter).collect();
-        self.filters = FilterList::encode(&filters);
-        self.acknowledgements.push_back(
-            SubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status }.into(),
-        );
+        let status = subscribe.topic_filters.iter().map(add_filter).collect();
+        let packet = SubscribeAck {
+            packet_id: subscribe.packet_id,
+            properties: Vec::new(),
+            reason_string: None,
+            status,
+        };
+        self.acknowledgements.push(packet.into());
+        self.store_session_epoch(link);
     }
 
-    pub fn handle_unsubscribe(
-        &mut self,
-        link: &mut Link,
-        Unsubscribe { packet_id, topic_filters, .. }: Unsubscribe,
-    ) {
-        let mut filters = self.filters.decode();
-        let status =
-            topic_filters.iter().map(|text| self.remove_filter(link, &mut filters, text)).collect();
-        self.filters = FilterList::encode(&filters);
-        let packet =
-            UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status };
-        self.unsubscribe_acknowledgements.push_back((self.unsubscribe_revision, packet.into()));
-        self.remove_unrouted_positions(&mut link.record, |_| true);
-    }
-
-    /// `is_obsolete` receives whether the position belongs to a pattern.
-    fn remove_unrouted_positions(
-        &mut self,
-        record: &mut RecordWriter,
-        is_obsolete: impl Fn(bool) -> bool,
-    ) {
-        let removed =
-            self.unrouted_positions.extract_if(.., |_, (_, is_pattern)| is_obsolete(*is_pattern));
-        for (id, _) in Vec::from_iter(removed) {
-            self.delete_position(record, id);
+    fn store_session_epoch(&mut self, link: &mut Link) {
+        if link.record.is_loaded() && !std::mem::replace(&mut self.is_epoch_stored, true) {
+            link.record.put_entry(EntryKey::SessionEpoch, &self.session_epoch);
         }
     }
 
-    fn delete_position(&mut self, record: &mut RecordWriter, id: CellId) {
-        self.calendar_starts.remove(&id);
-        record.delete_entry(EntryKey::CalendarStart(id));
-        self.revision = record.delete_entry(EntryKey::Position(id.0));
+    /// Charges the filters, and one more with `added_bytes` of text. Leaves room for events.
+    fn reserve_filter_memory(&mut self, link: &Link, added_bytes: Option<usize>) -> bool {
+        let filter_count = self.filters.count_filters() + usize::from(added_bytes.is_some());
+        if filter_count <= UNCHARGED_FILTER_COUNT {
+            self.reservation = None;
+            return true;
+        }
+        let text_bytes = self.filters.count_text_bytes() + added_bytes.unwrap_or(0);
+        let byte_count = (filter_count - UNCHARGED_FILTER_COUNT)
+            * (BYTES_PER_FILTER + text_bytes / filter_count);
+        let budget = &link.session.credential.memory.responses;
+        let reservation =
+            self.reservation.get_or_insert_with(|| budget.create_reservation(0).into());
+        (added_bytes.is_none() || reservation.try_resize(byte_count + MIN_FREE_BYTES))
+            && reservation.try_resize(byte_count)
     }
 
     fn add_filter(
         &mut self,
         link: &mut Link,
-        filters: &mut Vec<Filter>,
+        (feeds, delivery): (&mut Feeds, &mut Delivery),
         text: &str,
         requested: SubscriptionOptions,
-        now: StartTime,
+        (start, start_deadline): (StartTime, Instant),
     ) -> Result<SubscribeAckReason, SubscribeAckReason> {
-        let index = filters.iter().position(|filter| &*filter.text == text);
+        if !is_valid_subscription(text) {
+            return Err(SubscribeAckReason::TopicFilterInvalid);
+        }
+        let sources = resolve_sources(&self.routes, &link.session.credential, text)?;
+        let previous = self.filters.find_filter(text);
         let max_count = if is_under_memory_pressure() {
             MAX_FILTER_COUNT_UNDER_PRESSURE
         } else {
             MAX_FILTER_COUNT
         };
-        if !is_valid_filter(text) {
-            return Err(SubscribeAckReason::TopicFilterInvalid);
-        } else if text.starts_with("$share/") {
-            return Err(SubscribeAckReason::SharedSubscriptionNotSupported);
-        } else if index.is_none() && filters.len() >= max_count {
+        if previous.is_none()
+            && (self.filters.count_filters() >= max_count
+                || !self.reserve_filter_memory(link, Some(text.len())))
+        {
             return Err(SubscribeAckReason::QuotaExceeded);
         }
-        resolve_sources(&self.routes, &link.session.credential, text)?;
         let options = FilterOptions {
             qos: requested.qos,
             // Otherwise the bridged broker would keep the first value as its retained message.
             retains_as_published: requested.retain_as_published || link.packets.is_bridge(),
             receives_current_values: requested.retain_handling != RetainHandling::NoAtSubscribe,
         };
-        let previous = index.map(|index| filters.remove(index));
-        let replay_number = match (requested.retain_handling, &previous) {
-            (RetainHandling::AtSubscribe, _) | (RetainHandling::AtSubscribeNew, None) => {
-                self.change_number
-            }
-            _ => previous.as_ref().map_or(0, |filter| filter.replay_number),
+        let number = feeds.get_next_number();
+        let mut filter = Filter {
+            text: text.into(),
+            state: FilterState::new(options, number),
+            start_time: Some(start),
         };
-        let start_time = previous.as_ref().map_or(Some(now), |filter| filter.start_time);
-        if previous.is_none() {
-            self.new_filter_time.get_or_insert(now.swarm_time);
-            self.unacknowledged_time.get_or_insert(now.swarm_time);
+        let was_removed = self.cancel_removal(text);
+        let (mut is_started, mut is_changed) = (false, true);
+        if let Some(Filter { state, start_time, .. }) = previous {
+            filter.state.start_number = state.start_number;
+            // No cell knows which commands were sent at QoS 0.
+            is_started = state.options.qos != QoS::AtMostOnce || options.qos == QoS::AtMostOnce;
+            if is_started {
+                filter.start_time = start_time;
+                if matches!(state.source, FilterSource::Copy | FilterSource::ClientAndCopy) {
+                    filter.state.source = FilterSource::ClientAndCopy;
+                }
+            }
+            is_changed =
+                was_removed || state.source == FilterSource::Copy || state.options != options;
         }
-        // The record does not tell which commands were sent at QoS 0.
-        if previous.as_ref().is_some_and(|old| old.options.qos == QoS::AtMostOnce)
-            && options.qos != QoS::AtMostOnce
-        {
-            self.upgrade_times.insert(xxh3_64(text.as_bytes()), now);
+        let is_replayed = match requested.retain_handling {
+            RetainHandling::AtSubscribe => true,
+            RetainHandling::AtSubscribeNew => previous.is_none(),
+            RetainHandling::NoAtSubscribe => false,
+        };
+        if !is_replayed {
+            filter.state.replay_number =
+                previous.as_ref().map_or(0, |previous| previous.state.replay_number);
         }
-        if previous.is_none_or(|filter| filter.is_provisional || filter.options != options) {
-            let start_time =
-                self.upgrade_times.get(&xxh3_64(text.as_bytes())).copied().or(start_time);
-            let stored = StoredFilter { options, start_time };
+        let has_queue = link.record.is_persistent() && options.qos != QoS::AtMostOnce;
+        if is_changed {
+            let stored = StoredFilter { options, start_time: filter.start_time };
             self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &stored);
         }
-        let filter =
-            Filter { text: text.into(), options, replay_number, start_time, is_provisional: false };
-        filters.insert(index.unwrap_or(filters.len()), filter);
+        if !is_started {
+            // Otherwise the first read of each cell shows where the filter starts.
+            let has_pattern = sources.iter().any(|cells| matches!(cells, CellSelector::Pattern(_)));
+            self.awaits_start |= has_queue || has_pattern;
+            self.start_deadline = self.start_deadline.max(Some(start_deadline));
+        }
+        for cells in sources {
+            if let (CellSelector::Cell(cell), Some(start)) = (&cells, filter.start_time)
+                && has_queue
+                && is_changed
+            {
+                let registered = FilterStart { hash: hash_filter(text), start };
+                delivery.register_filter(
+                    (cell, get_group(text)),
+                    registered,
+                    options.qos == QoS::ExactlyOnce,
+                );
+            }
+            if is_replayed || previous.is_none() {
+                feeds.request_feed(cells);
+            }
+        }
+        self.depends_on_routes |= !split_share_name(text).1.starts_with(RESERVED_TOPIC_PREFIX);
+        self.filters.replace_filter(text, Some(filter));
         self.has_changes = true;
         Ok(match options.qos {
             QoS::AtMostOnce => SubscribeAckReason::GrantedQos0,
@@ -338,522 +336,400 @@ impl Subscriptions {
         })
     }
 
-    fn remove_filter(
-        &mut self,
-        link: &mut Link,
-        filters: &mut Vec<Filter>,
-        text: &str,
-    ) -> UnsubscribeAckReason {
-        let was_present = filters.extract_if(.., |filter| &*filter.text == text).count() > 0;
-        if was_present || (!link.record.is_loaded() && is_valid_filter(text)) {
-            self.unsubscribe_revision = link.record.delete_entry(EntryKey::Filter(text.into()));
-        }
-        if let Some(copy) = &mut self.session_copy {
-            copy.filters.remove(text);
-        }
-        self.upgrade_times.remove(&xxh3_64(text.as_bytes()));
-        self.has_changes |= was_present;
-        if was_present {
-            UnsubscribeAckReason::Success
-        } else {
-            UnsubscribeAckReason::NoSubscriptionExisted
-        }
+    /// Returns true if a removal of the filter `text` was waiting for the record.
+    fn cancel_removal(&mut self, text: &str) -> bool {
+        let cancel =
+            |removal: &mut Removal| removal.texts.extract_if(.., |other| **other == *text).count();
+        self.removals.iter_mut().map(cancel).sum::<usize>() > 0
     }
 
-    /// Adds filters from one replica of a record that is not loaded.
-    pub fn load_provisional_filters(&mut self, copy: Box<SessionCopy>) {
-        let start_time = Some(self.start_time);
-        let filters = copy.filters.iter();
-        let filters =
-            filters.map(|(text, &stored)| (text.clone(), StoredFilter { start_time, ..stored }));
-        self.replace_provisional_filters(filters.collect(), true);
-        self.session_copy = Some(copy);
-    }
-
-    pub fn load_filters(&mut self, stored: Vec<(String, StoredFilter)>) {
-        self.replace_provisional_filters(stored, false);
-        (self.is_loading, self.session_copy) = (true, None);
-    }
-
-    /// A resumed session gets all current values, because the record does not tell which of them the
-    /// client has. It queues no commands at QoS 0.
-    fn replace_provisional_filters(
-        &mut self,
-        stored: Vec<(String, StoredFilter)>,
-        is_provisional: bool,
-    ) {
-        let (provisional, mut filters): (Vec<_>, Vec<_>) =
-            self.filters.decode().into_iter().partition(|filter| filter.is_provisional);
-        for (text, StoredFilter { options, start_time }) in stored {
-            let start_time =
-                if options.qos == QoS::AtMostOnce { Some(self.start_time) } else { start_time };
-            if let Some(subscribed) = filters.iter_mut().find(|filter| *filter.text == text) {
-                subscribed.start_time = start_time;
-                continue;
+    pub fn handle_unsubscribe(&mut self, link: &mut Link, unsubscribe: Unsubscribe) {
+        let mut revision = self.removals.back().map(|removal| removal.revision).unwrap_or_default();
+        let (mut texts, mut status) = (Vec::new(), Vec::new());
+        for text in &unsubscribe.topic_filters {
+            let is_present = self.filters.find_filter(text).is_some();
+            if is_present || (!link.record.is_loaded() && is_valid_filter(text)) {
+                revision = link.record.delete_entry(EntryKey::Filter(text.to_string()));
+                texts.push(Box::from(&**text));
             }
-            let previous = provisional.iter().find(|filter| *filter.text == text);
-            filters.push(Filter {
-                text: text.into(),
-                options,
-                replay_number: previous.map_or(self.change_number, |filter| filter.replay_number),
-                start_time,
-                is_provisional,
+            status.push(match is_present {
+                true => UnsubscribeAckReason::Success,
+                false => UnsubscribeAckReason::NoSubscriptionExisted,
             });
         }
-        (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
+        let packet_id = unsubscribe.packet_id;
+        let acknowledgement =
+            UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status };
+        self.removals.push_back(Removal { revision, texts, acknowledgement });
+        if !link.record.is_persistent() {
+            // A SUBSCRIBE that follows at once starts a new filter.
+            self.remove_committed_filters(link, None);
+        }
     }
 
-    pub fn load_position(&mut self, id: CellId, entry: &[u8]) -> Result<(), CellError> {
-        // An entry of release 0.4.0 ends after the position.
-        let (position, read_time) = decode_value(entry)
-            .or_else(|_| decode_value(entry).map(|position| (position, SwarmTime::MIN)))?;
-        self.stored_positions.insert(id, position);
-        self.read_time = self.read_time.max(read_time);
+    fn remove_committed_filters(&mut self, link: &Link, mut delivery: Option<&mut Delivery>) {
+        let committed = self
+            .removals
+            .iter_mut()
+            .take_while(|removal| link.record.is_committed(removal.revision));
+        for text in Vec::from_iter(committed.flat_map(|removal| std::mem::take(&mut removal.texts)))
+        {
+            let Some(filter) = self.filters.replace_filter(&text, None) else { continue };
+            let sources = self.list_sources(link, &text);
+            let has_queue =
+                link.record.is_persistent() && filter.state.options.qos != QoS::AtMostOnce;
+            if let Some(delivery) =
+                delivery.as_mut().filter(|_| has_queue && get_group(&text).is_none())
+            {
+                delivery.unregister_filter(&sources, hash_filter(&text));
+            }
+            self.release_sources(link, sources);
+        }
+    }
+
+    fn release_sources(&mut self, link: &Link, sources: Vec<CellSelector>) {
+        self.released_sources.extend(sources);
+        let filter_count = self.filters.count_filters().saturating_sub(UNCHARGED_FILTER_COUNT);
+        self.sweep_time.get_or_insert(link.now + SWEEP_DELAY_PER_FILTER * filter_count as u32);
+        self.has_changes = true;
+    }
+
+    /// Adds the filters of one replica of a record that is not loaded.
+    pub fn load_copy(
+        &mut self,
+        link: &Link,
+        feeds: &mut Feeds,
+        entries: &[(EntryKey, Bytes)],
+        is_complete: bool,
+    ) -> Result<(), CellError> {
+        self.load_entries(link, feeds, entries, FilterSource::Copy)?;
+        let starts = self
+            .filters
+            .list_filters()
+            .filter(|filter| filter.state.options.qos != QoS::AtMostOnce);
+        let latest_start = starts.map(|filter| filter.start_time).max_by_key(get_swarm_time);
+        self.copy_end = latest_start.flatten().filter(|_| is_complete);
         Ok(())
     }
 
-    /// Does nothing before the record is applied, because that may hold an earlier position.
-    pub fn store_position(&self, feed: &Feed, record: &mut RecordWriter) -> Revision {
-        if !record.is_loaded() || self.is_loading {
-            return Revision::default();
+    pub fn load_record(
+        &mut self,
+        link: &mut Link,
+        feeds: &mut Feeds,
+        entries: &[(EntryKey, Bytes)],
+    ) -> Result<(), CellError> {
+        self.session_epoch = link.terms.epoch;
+        let migration_time = self.load_entries(link, feeds, entries, FilterSource::Record)?;
+        self.is_epoch_stored = find_entry(entries, &EntryKey::SessionEpoch).is_some();
+        if let Some(time) = migration_time.filter(|_| !self.is_epoch_stored) {
+            link.record.put_entry(EntryKey::MigrationTime, &time);
         }
-        let key = EntryKey::Position(feed.subscription.selector_id().0);
-        record.put_entry(key, &(feed.get_position(), self.read_time))
+        if self.filters.count_filters() > 0 {
+            self.store_session_epoch(link);
+        }
+        for (key, _) in entries {
+            let is_expired = self.legacy.is_none()
+                && (key.is_legacy_progress() || *key == EntryKey::MigrationTime);
+            if is_expired || key.is_obsolete() {
+                link.record.delete_entry(key.clone());
+            }
+        }
+        self.reserve_filter_memory(link, None);
+        Ok(())
     }
 
-    /// True if stored routes can serve a filter.
-    pub fn depends_on_routes(&self) -> bool {
-        self.filters.decode().iter().any(|filter| !filter.text.starts_with(RESERVED_TOPIC_PREFIX))
-    }
-
-    /// True if this node lacks routes that an earlier connection of the session has used.
-    pub fn has_stale_routes(&self) -> bool {
-        !self.are_routes_confirmed && self.routes.revision < self.route_revision
-    }
-
-    pub fn set_routes_confirmed(&mut self, session: &Session, is_confirmed: bool) {
-        self.refresh_routes(session);
-        self.are_routes_confirmed = is_confirmed;
-        self.has_changes |= is_confirmed;
+    /// Replaces the filters of the copy with those of `entries`. Returns the time of the migration, if
+    /// an earlier release has written them.
+    fn load_entries(
+        &mut self,
+        link: &Link,
+        feeds: &mut Feeds,
+        entries: &[(EntryKey, Bytes)],
+        source: FilterSource,
+    ) -> Result<Option<SwarmTime>, CellError> {
+        let (mut copied, mut filters): (BTreeMap<_, _>, BTreeMap<_, _>) = self
+            .filters
+            .list_filters()
+            .map(|filter| (filter.text.clone(), filter))
+            .partition(|(_, filter)| filter.state.source == FilterSource::Copy);
+        let (now, mut has_stored_filter) = (self.start_time.swarm_time, false);
+        self.min_stored_time = now;
+        for (key, value) in entries {
+            let EntryKey::Filter(text) = key else { continue };
+            let StoredFilter { options, start_time: stored_start } =
+                StoredFilter::decode_entry(value)?;
+            self.min_stored_time =
+                self.min_stored_time.min(get_swarm_time(&stored_start).unwrap_or(0));
+            has_stored_filter = true;
+            if options.qos != QoS::AtMostOnce {
+                self.min_start = std::cmp::min_by_key(self.min_start, stored_start, get_swarm_time);
+            }
+            // A resumed session gets all current values, and has queued no commands at QoS 0.
+            let filter = filters.entry(text.as_str().into()).or_insert_with(|| {
+                let mut state =
+                    FilterState { source, ..FilterState::new(options, feeds.get_next_number()) };
+                match copied.remove(text.as_str()) {
+                    Some(Filter {
+                        state: FilterState { start_number, replay_number, .. }, ..
+                    }) => state = FilterState { start_number, replay_number, ..state },
+                    None => self
+                        .list_sources(link, text)
+                        .into_iter()
+                        .for_each(|cells| feeds.request_feed(cells)),
+                }
+                Filter { text: text.as_str().into(), state, start_time: Some(self.start_time) }
+            });
+            if options.qos != QoS::AtMostOnce {
+                filter.start_time = stored_start;
+            }
+            self.depends_on_routes |= !split_share_name(text).1.starts_with(RESERVED_TOPIC_PREFIX);
+        }
+        self.filters = FilterList::new(filters.into_values().collect());
+        for text in copied.keys() {
+            self.release_sources(link, self.list_sources(link, text));
+        }
+        self.has_changes = true;
+        let stored_epoch = find_entry(entries, &EntryKey::SessionEpoch)
+            .map(|value| decode_value(value))
+            .transpose()?;
+        let is_legacy = has_stored_filter && stored_epoch.is_none();
+        if is_legacy || stored_epoch.is_some() {
+            let min_epoch = if source == FilterSource::Copy {
+                self.session_epoch
+            } else {
+                ConnectionEpoch::default()
+            };
+            self.session_epoch = min_epoch.max(stored_epoch.unwrap_or_default());
+        }
+        let migration_time =
+            find_entry(entries, &EntryKey::MigrationTime).map(|value| decode_value(value));
+        let migration_time: Option<SwarmTime> =
+            migration_time.transpose()?.or(is_legacy.then_some(now));
+        let recent_time =
+            migration_time.filter(|&time| now.saturating_sub(time) < COMMAND_RETENTION_MS);
+        self.legacy = recent_time
+            .map(|time| LegacyRecord::decode(entries, time).map(Box::new))
+            .transpose()?;
+        Ok(migration_time)
     }
 
     /// Adopts the current routes. A filter that gains or loses a route gets its current values.
-    pub fn refresh_routes(&mut self, session: &Session) {
-        let previous = std::mem::replace(&mut self.routes, session.server.get_routes());
+    pub fn refresh_routes(&mut self, link: &Link, feeds: &mut Feeds) {
+        let previous = std::mem::replace(&mut self.routes, link.session.server.get_routes());
         if previous.list_event_routes().eq(self.routes.list_event_routes()) {
             return;
         }
-        let has_other_route = |first: &RouteTable, second: &RouteTable, filter: &Filter| {
-            let mut routes = first.match_filter(&filter.text);
+        let has_other_route = |first: &RouteTable, second: &RouteTable, text: &str| {
+            let mut routes = first.match_filter(split_share_name(text).1);
             routes.any(|(route, _)| second.list_event_routes().all(|other| other != route))
         };
-        let mut filters = self.filters.decode();
-        for filter in &mut filters {
-            let has_lost_route = has_other_route(&previous, &self.routes, filter);
-            if has_lost_route {
-                self.route_removal_time = Some(session.server.get_swarm_time());
-            }
-            if has_lost_route || has_other_route(&self.routes, &previous, filter) {
-                filter.replay_number = self.change_number;
+        let mut filters = Vec::from_iter(self.filters.list_filters());
+        for Filter { text, state, .. } in &mut filters {
+            if has_other_route(&previous, &self.routes, text)
+                || has_other_route(&self.routes, &previous, text)
+            {
+                state.replay_number = feeds.get_next_number();
+                self.list_sources(link, text)
+                    .into_iter()
+                    .for_each(|cells| feeds.request_feed(cells));
+                let released = resolve_sources(&previous, &link.session.credential, text);
+                self.release_sources(link, released.unwrap_or_default());
             }
         }
-        (self.filters, self.has_changes) = (FilterList::encode(&filters), true);
+        (self.filters, self.has_changes) = (FilterList::new(filters), true);
     }
 
-    /// Starts, restarts and stops feeds to match the filters. Returns the topics on which a change of
-    /// routes may have lost commands.
-    pub fn update_feeds(
+    /// Starts and ends feeds to match the filters. Returns true if events may now be selected differently.
+    pub fn apply_changes(
         &mut self,
         link: &mut Link,
-        caught_up: &[SubscriptionId],
-        has_backlog: bool,
-    ) -> Vec<String> {
-        let is_due = |feed: &Feed| {
-            feed.state == FeedState::Unstarted || caught_up.contains(&feed.subscription)
-        };
-        if !std::mem::take(&mut self.has_changes) && !self.feeds.iter().any(is_due) {
-            return Vec::new();
+        feeds: &mut Feeds,
+        delivery: &mut Delivery,
+    ) -> bool {
+        self.remove_committed_filters(link, Some(delivery));
+        self.was_isolated |= !link.record.is_loaded() && link.session.server.is_isolated();
+        if self.stale_routes_time.get().is_some() && !self.has_stale_routes(link) {
+            self.stale_routes_time.set(None);
+            self.has_changes = true;
         }
-        let (sources, mut lost_topics) = (self.merge_sources(&link.session), Vec::new());
-        let previous_feeds = std::mem::replace(&mut self.feeds, Vec::with_capacity(sources.len()));
-        let pattern_positions = self.list_pattern_positions(&sources, &previous_feeds);
-        // The commands that a feed has not converted lose their topics with their route.
-        let is_lagging =
-            |feed: &Feed| feed.state != FeedState::Running || feed.is_catching_up || feed.is_behind;
-        let may_lose_commands = !self.is_loading
-            && self.route_removal_time.is_some()
-            && link.record.is_loaded()
-            && (has_backlog || previous_feeds.iter().any(is_lagging));
-        let unrouted_topics = if may_lose_commands {
-            self.list_unrouted_topics(self.route_revision)
-        } else {
-            Vec::new()
-        };
-        // Patterns must read again what they have left to a feed that is removed.
-        let is_removed = |id: &CellId, _: &mut FencingToken| {
-            sources.iter().all(|merged| merged.source.cells.compute_id() != *id)
-        };
-        let is_unread = |&(id, token): &(CellId, FencingToken)| {
-            !previous_feeds.iter().any(|feed| {
-                feed.subscription.selector_id() == id
-                    && matches!(feed.get_position(), EventPosition::After(last) if last >= token)
-            })
-        };
-        let has_removed_cell_feed =
-            self.delegated_tokens.extract_if(.., is_removed).filter(is_unread).count() > 0;
-        for merged in &sources {
-            let MergedSource { source, is_replayed, has_new_filter, start_time, .. } = merged;
-            let id = source.cells.compute_id();
-            let previous = previous_feeds.iter().find(|feed| feed.subscription.selector_id() == id);
-            let stored_position = self
-                .stored_positions
-                .remove(&id)
-                .or(self.unrouted_positions.remove(&id).map(|(position, _)| position));
-            let is_own = |position: &PatternPosition| matches!(&source.cells, CellSelector::Pattern(own) if own == position.pattern);
-            let covering = pattern_positions.iter().filter(|position| {
-                may_overlap(position.pattern, &source.cells)
-                    && !(position.is_new && is_own(position))
+        if self.has_changes && self.sweep_time.is_some() {
+            // A relay whose route is removed still needs its fallback.
+            delivery.remove_fallbacks(|cell, fallback| {
+                let is_routed = self.routes.list_event_routes().any(|route| {
+                    let topics = list_topics(route, cell, &fallback.event.name);
+                    topics.is_some_and(|topics| topics.match_filter(&fallback.topic).is_some())
+                });
+                is_routed
+                    && self
+                        .match_event(link, cell, &fallback.event)
+                        .iter()
+                        .all(|other| other.topic != fallback.topic)
             });
-            let find_covering_time = |must_lag: bool| {
-                let positions =
-                    covering.clone().filter(|position| position.is_lagging || !must_lag);
-                positions.map(|position| position.time).min()
-            };
-            // At the present, it could start after commands that another pattern has yet to deliver.
-            let has_other_pattern = covering.clone().any(|position| !is_own(position));
-            let lower_time = |time| find_covering_time(false).map_or(time, |other| other.min(time));
-            // Before the record was loaded, the feed could not know that its filter was older.
-            let is_rewound = stored_position.is_some()
-                || (self.is_loading
-                    && lower_time(start_time.swarm_time) < self.start_time.swarm_time);
-            let is_unchanged = |feed: &&Feed| {
-                // A feed of all names stays, because a restart can read only the stored events.
-                let name_hash = source.event_name.as_deref().map(hash_event_name);
-                feed.event_name_hash.is_none_or(|hash| Some(hash) == name_hash)
-                    && !(*is_replayed || *has_new_filter || is_due(feed) || is_rewound)
-                    && !(feed.is_pattern && has_removed_cell_feed)
-                    && !(feed.state == FeedState::New && has_other_pattern)
-            };
-            let started = previous
-                .filter(|feed| !is_rewound && (feed.state != FeedState::New || feed.is_behind));
-            let known_position = stored_position.or(started.map(Feed::get_position));
-            let is_replacement = known_position.is_none()
-                && merged.new_route_time.is_some()
-                && self.find_removed_route(self.route_revision).is_some();
-            if (known_position.is_some() || is_replacement)
-                && merged
-                    .new_route_time
-                    .is_some_and(|time| time + MIN_ANNOUNCEMENT_MS < self.read_time)
-            {
-                lost_topics.push(format_source_topic(&source.cells));
-            }
-            if let Some(feed) = previous.filter(is_unchanged) {
-                self.feeds.push(*feed);
-                continue;
-            }
-            let is_new =
-                known_position.is_none() && !is_replacement && self.is_unacknowledged(*start_time);
-            let position = match known_position {
-                // The feed of the replaced route may have delivered the commands up to `read_time`.
-                None if is_replacement => Some(EventPosition::Since(lower_time(
-                    start_time.swarm_time.max(self.read_time + 1),
-                ))),
-                // The start of a filter of one cell can lack the margin for the nodes' clocks.
-                None if is_new => find_covering_time(false).map(|time| match source.cells {
-                    CellSelector::Cell(_) => EventPosition::Since(time),
-                    CellSelector::Pattern(_) => {
-                        EventPosition::Since(time.min(start_time.swarm_time))
-                    }
-                }),
-                None => Some(EventPosition::Since(lower_time(start_time.swarm_time))),
-                position => position,
-            };
-            let calendar_start = self.record_calendar_start(link, merged, position);
-            let time = start_time.swarm_time;
-            let mut feed =
-                Feed::start(&mut self.subscriber, source, position, time, calendar_start);
-            let min_replay_number = previous.map_or(u32::MAX, |feed| feed.min_replay_number);
-            feed.min_replay_number = min_replay_number.min(self.change_number);
-            feed.is_behind = self.has_stale_routes();
-            if is_new && position.is_some() && find_covering_time(true).is_none() {
-                feed.is_catching_up = false;
-                if feed.is_pattern {
-                    feed.state = FeedState::Restarting;
-                }
-            }
-            if let Some(started) = started.filter(|feed| !feed.is_behind) {
-                feed.is_catching_up = started.is_catching_up;
-                feed.state = match started.state {
-                    FeedState::Running | FeedState::Restarting => FeedState::Restarting,
-                    FeedState::Resuming if *has_new_filter => FeedState::Restarting,
-                    FeedState::Unstarted | FeedState::Unavailable => FeedState::Unavailable,
-                    _ => feed.state,
-                };
-            }
-            self.feeds.push(feed);
         }
-        lost_topics.extend(self.remove_unused_feeds(
+        if self.sweep_time.take_if(|time| *time <= link.now).is_some() {
+            let sources = self
+                .filters
+                .list_filters()
+                .flat_map(|filter| self.list_sources(link, &filter.text));
+            let required = sources.map(|cells| (cells.compute_id(), cells)).collect();
+            feeds.retain_feeds(delivery, &required, &std::mem::take(&mut self.released_sources));
+            self.reserve_filter_memory(link, None);
+        }
+        self.sweep_time.inspect(|&time| link.request_wake(time));
+        // A deleted cell may have dropped commands of the session, or have ended values of its bridge.
+        feeds.start_feeds(
             link,
-            previous_feeds,
-            !unrouted_topics.is_empty(),
-        ));
-        // Any feed that may overlap would deliver later values before the commands of such a position.
-        let (has_feed, has_pattern) =
-            (!self.feeds.is_empty(), self.feeds.iter().any(|feed| feed.is_pattern));
-        self.remove_unrouted_positions(&mut link.record, |is_pattern| {
-            has_pattern || (is_pattern && has_feed)
+            delivery,
+            link.record.is_persistent().then_some(self.min_stored_time),
+        );
+        std::mem::take(&mut self.has_changes)
+    }
+
+    /// True if the peers of this node may know routes that it lacks.
+    fn has_stale_routes(&self, link: &Link) -> bool {
+        let node = link.session.server.control.node();
+        self.depends_on_routes
+            && node
+                .get_required_catalog_version()
+                .is_none_or(|version| self.routes.revision < version)
+    }
+
+    /// Returns the parts of a [`cellswarm_delivery::Uncertainty`].
+    pub fn get_uncertainty(&self, link: &Link) -> Option<(Instant, Option<StartTime>)> {
+        let lacks_filters = link.terms.is_resumed && !link.record.is_loaded();
+        let filters = lacks_filters.then_some((self.creation_time, self.copy_end));
+        let routes = self.has_stale_routes(link).then(|| {
+            let since = self.stale_routes_time.get().unwrap_or(link.now);
+            self.stale_routes_time.set(Some(since));
+            (since, self.min_start)
         });
-        if lost_topics.is_empty() {
-            lost_topics = unrouted_topics;
-        }
-        if self.is_loading {
-            self.resumed_revision = Some(self.route_revision);
-        }
-        if let Some(revision) = self.resumed_revision.take_if(|_| self.are_routes_confirmed)
-            && lost_topics.is_empty()
-        {
-            lost_topics = self.list_unrouted_topics(revision);
-        }
-        let revision = self.routes.get_event_revision();
-        if !self.has_stale_routes() && revision != self.route_revision && self.depends_on_routes() {
-            self.route_revision = revision;
-            if link.record.is_loaded() {
-                link.record.put_entry(EntryKey::RouteRevision, &revision);
+        let merge = |(first_time, first_start): (Instant, _), (second_time, second_start)| {
+            (
+                first_time.max(second_time),
+                std::cmp::min_by_key(first_start, second_start, get_swarm_time),
+            )
+        };
+        filters.into_iter().chain(routes).reduce(merge)
+    }
+
+    pub fn may_miss_command(&self, cell: &CellName, record: &Event, clock: &ClockReading) -> bool {
+        !self.min_start.is_some_and(|start| start.follows_event(record, clock))
+            && self.legacy.as_ref().is_none_or(|legacy| legacy.may_miss_command(cell, record))
+    }
+
+    pub fn match_event(&self, link: &Link, cell: &CellName, event: &Event) -> Vec<Match> {
+        let removed = self.routes.removed_routes.iter().filter(|_| !event.is_retained);
+        let removed = removed.map(|removed| (&removed.route, Some(removed.removal.time)));
+        let routes = self.routes.list_event_routes().map(|route| (route, None)).chain(removed);
+        let mut matches = Vec::new();
+        for (route_index, (route, route_removal)) in routes.enumerate() {
+            let Some(topics) = list_topics(route, cell, &event.name) else { continue };
+            let filters = match topics.get_only_topic() {
+                Some(topic) => self.filters.list_candidates(&topic),
+                None => self.filters.list_filters().collect(),
+            };
+            for filter in filters {
+                let (_, text) = split_share_name(&filter.text);
+                let Some(topic) = topics.match_filter(text) else { continue };
+                let progress = self.legacy.as_ref().filter(|_| !event.is_retained).map(|legacy| {
+                    let captures = route.topic.match_filter(text, Captures::default());
+                    let source = captures.and_then(|captures| select_cells(route, &captures));
+                    legacy.find_progress(
+                        (cell, event, &topic),
+                        filter.start_time,
+                        source.map(|cells| cells.compute_id()),
+                    )
+                });
+                matches.push(Match {
+                    topic,
+                    filter: self.describe_filter(link, &filter),
+                    route_index,
+                    route_addition: route.addition.map(|change| change.time),
+                    route_removal,
+                    progress: progress.unwrap_or_default(),
+                });
             }
         }
-        (self.is_loading, self.new_filter_time) = (false, None);
-        self.change_number = self.change_number.saturating_add(1);
-        lost_topics
+        matches
     }
 
-    /// True if the SUBACK of a filter that began at `start_time` is pending.
-    fn is_unacknowledged(&self, start_time: StartTime) -> bool {
-        self.unacknowledged_time.is_some_and(|time| time <= start_time.swarm_time)
-    }
-
-    fn list_pattern_positions<'a>(
+    fn describe_filter(
         &self,
-        sources: &'a [MergedSource],
-        feeds: &[Feed],
-    ) -> Vec<PatternPosition<'a>> {
-        let find_position = |MergedSource { source, start_time, .. }: &'a MergedSource| {
-            let CellSelector::Pattern(pattern) = &source.cells else { return None };
-            let id = source.cells.compute_id();
-            let (position, is_lagging) = match self.stored_positions.get(&id) {
-                Some(&position) => (position, true),
-                None => {
-                    let Some(feed) =
-                        feeds.iter().find(|feed| feed.subscription.selector_id() == id)
-                    else {
-                        let (time, is_new) =
-                            (start_time.swarm_time, self.is_unacknowledged(*start_time));
-                        return is_new.then_some(PatternPosition {
-                            pattern,
-                            time,
-                            is_lagging: false,
-                            is_new,
-                        });
-                    };
-                    (feed.get_position(), feed.is_catching_up || feed.is_behind)
-                }
-            };
-            let EventPosition::Since(time) = position else { return None };
-            Some(PatternPosition { pattern, time, is_lagging, is_new: false })
+        link: &Link,
+        Filter { text, state, start_time }: &Filter,
+    ) -> FilterMatch {
+        let (record, node) = (&link.record, link.session.server.control.node());
+        let qos = match state.options.qos {
+            QoS::AtMostOnce => Qos::AtMostOnce,
+            QoS::AtLeastOnce => Qos::AtLeastOnce,
+            QoS::ExactlyOnce => Qos::ExactlyOnce,
         };
-        sources.iter().filter_map(find_position).collect()
-    }
-
-    /// Returns a route that served a filter, and was removed after `revision`.
-    fn find_removed_route(&self, revision: u64) -> Option<&RemovedRoute> {
-        let filters = self.filters.decode();
-        self.routes.removed_routes.iter().find(|RemovedRoute { route, removal }| {
-            let is_served = |filter: &Filter| {
-                route.topic.match_filter(&filter.text, Captures::default()).is_some()
-            };
-            removal.revision > revision && filters.iter().any(is_served)
-        })
-    }
-
-    /// Returns the topics of the routes that queued commands for a filter, were removed after
-    /// `revision`, and were not added again.
-    fn list_unrouted_topics(&self, revision: u64) -> Vec<String> {
-        let filters = self.filters.decode();
-        let has_lost_queue = |RemovedRoute { route, removal }: &&RemovedRoute| {
-            let had_queue = |filter: &Filter| {
-                filter.options.qos != QoS::AtMostOnce
-                    && filter
-                        .start_time
-                        .is_none_or(|start| start.swarm_time <= removal.time.swarm_time)
-                    && route.topic.match_filter(&filter.text, Captures::default()).is_some()
-            };
-            let is_added_again = self.routes.list_event_routes().any(|other| {
-                (&other.topic, &other.cell, &other.target)
-                    == (&route.topic, &route.cell, &route.target)
-            });
-            removal.revision > revision && !is_added_again && filters.iter().any(had_queue)
-        };
-        let removed_routes = self.routes.removed_routes.iter().filter(has_lost_queue);
-        removed_routes.map(|removed| removed.route.definition.topic.clone()).collect()
-    }
-
-    /// Returns the topic of a removed route, if that ends a queue of a client that was away.
-    fn remove_unused_feeds(
-        &mut self,
-        link: &mut Link,
-        previous_feeds: Vec<Feed>,
-        keeps_positions: bool,
-    ) -> Option<String> {
-        let (mut unused_ids, mut lost_topic) = (Vec::new(), None);
-        // This node may have missed the route that a stored position belongs to.
-        if self.are_routes_confirmed && !self.stored_positions.is_empty() {
-            unused_ids.extend(std::mem::take(&mut self.stored_positions).into_keys());
-            lost_topic =
-                self.find_removed_route(0).map(|removed| removed.route.definition.topic.clone());
-        }
-        for feed @ Feed { subscription, .. } in previous_feeds {
-            if self.find_feed_index(subscription).is_none() {
-                self.subscriber.unsubscribe(subscription);
-                let id = subscription.selector_id();
-                if keeps_positions
-                    && self.unrouted_positions.len() < MAX_FILTER_COUNT
-                    && self.feeds.iter().all(|other| other.subscription.selector_id() != id)
-                {
-                    self.unrouted_positions.insert(id, (feed.get_position(), feed.is_pattern));
-                    continue;
+        FilterMatch {
+            hash: hash_filter(text),
+            group: get_group(text),
+            qos,
+            retains_as_published: state.options.retains_as_published,
+            start: *start_time,
+            start_number: state.start_number,
+            replay_number: state.replay_number,
+            is_unconfirmed: match qos {
+                Qos::AtMostOnce => !record.is_loaded() || !record.is_committed(self.revision),
+                _ => {
+                    !record.is_loaded()
+                        && link.terms.is_resumed
+                        && state.source == FilterSource::Client
                 }
-                // A position of a record that is not loaded may belong to an unknown filter.
-                unused_ids.extend(link.record.is_loaded().then_some(id));
-            }
+            },
+            // Only a node that sees a majority of the members sends UNSUBACK.
+            may_be_removed: state.source == FilterSource::Copy
+                && (self.was_isolated || node.may_be_isolated()),
         }
-        unused_ids.retain(|&id| {
-            !self.stored_positions.contains_key(&id)
-                && self.feeds.iter().all(|feed| feed.subscription.selector_id() != id)
-        });
-        for id in unused_ids {
-            self.delete_position(&mut link.record, id);
-        }
-        lost_topic
-    }
-
-    /// Returns when the session first subscribed to the source, if its feed resumes from a time.
-    fn record_calendar_start(
-        &mut self,
-        link: &mut Link,
-        merged: &MergedSource,
-        position: Option<EventPosition>,
-    ) -> Option<CalendarStart> {
-        let (id, start) = (merged.source.cells.compute_id(), merged.start_time.calendar);
-        let time = match (position, &merged.source.cells) {
-            (Some(EventPosition::Since(time)), _) => time,
-            (None, CellSelector::Pattern(_)) => merged.start_time.swarm_time,
-            _ => return None,
-        };
-        if let Some(&stored) = self.calendar_starts.get(&id) {
-            return Some(stored);
-        } else if time < merged.start_time.swarm_time {
-            // The position belongs to an earlier filter or route, whose commands must not be excluded.
-            return None;
-        } else if link.record.is_loaded() {
-            link.record.put_entry(EntryKey::CalendarStart(id), &start);
-            self.calendar_starts.insert(id, start);
-        }
-        Some(start)
-    }
-
-    /// Returns one source for each cell or pattern.
-    fn merge_sources(&self, session: &Session) -> Vec<MergedSource> {
-        let mut merged: Vec<MergedSource> = Vec::new();
-        for filter in self.filters.decode() {
-            let is_replayed = filter.replay_number == self.change_number;
-            let has_new_filter = self.new_filter_time.is_some_and(|time| {
-                filter.start_time.is_some_and(|start| start.swarm_time >= time)
-            });
-            for source in
-                resolve_sources(&self.routes, &session.credential, &filter.text).unwrap_or_default()
-            {
-                let route_start = source.route_addition.map(|addition| addition.time);
-                // If release 0.4.0 has stored both, only the position tells when they began.
-                let start_time = StartTime::select_later(filter.start_time, route_start)
-                    .unwrap_or(self.start_time);
-                let new_route_time = source
-                    .route_addition
-                    .filter(|addition| addition.revision > self.route_revision)
-                    .map(|_| start_time.swarm_time);
-                let Some(other) =
-                    merged.iter_mut().find(|other| other.source.cells == source.cells)
-                else {
-                    merged.push(MergedSource {
-                        source,
-                        is_replayed,
-                        has_new_filter,
-                        start_time,
-                        new_route_time,
-                    });
-                    continue;
-                };
-                other.source.event_name.take_if(|name| Some(&*name) != source.event_name.as_ref());
-                other.is_replayed |= is_replayed;
-                other.has_new_filter |= has_new_filter;
-                other.new_route_time = other.new_route_time.into_iter().chain(new_route_time).min();
-                if start_time.swarm_time < other.start_time.swarm_time {
-                    other.start_time = start_time;
-                }
-            }
-        }
-        // Feeds advance independently, so each needs all events of a shared cell to keep their order.
-        let event_names =
-            Vec::from_iter(merged.iter().map(|other| other.source.event_name.clone()));
-        for index in 0..merged.len() {
-            let CellSelector::Pattern(pattern) = merged[index].source.cells.clone() else {
-                continue;
-            };
-            for other_index in 0..merged.len() {
-                if event_names[index] != event_names[other_index]
-                    && may_overlap(&pattern, &merged[other_index].source.cells)
-                {
-                    merged[index].source.event_name = None;
-                    merged[other_index].source.event_name = None;
-                }
-            }
-        }
-        merged
     }
 
     /// A SUBACK is sent once every later event will reach the session. Returns true if one waits
-    /// only for the clocks or the record, which is brief, so that events can follow it.
-    pub fn send_acknowledgements(&mut self, link: &mut Link) -> bool {
+    /// only for the clocks, the record or a registration, which is brief, so that events can follow it.
+    pub fn send_acknowledgements(
+        &mut self,
+        link: &mut Link,
+        feeds: &Feeds,
+        is_registering: bool,
+    ) -> bool {
         if let Some(deadline) = self.start_deadline.filter(|&deadline| link.now < deadline) {
             link.request_wake(deadline);
         }
-        while self.acknowledgements.is_empty()
-            && let Some(&(revision, _)) = self.unsubscribe_acknowledgements.front()
-            && link.record.is_committed(revision)
+        if self.stale_routes_time.get().is_some() {
+            link.request_wake(link.now + POLL_INTERVAL);
+        }
+        if !self.acknowledgements.is_empty() {
+            if feeds.is_starting() {
+                return false;
+            } else if (self.awaits_start && self.is_filter_starting(link.now))
+                || is_registering
+                || !(link.record.is_committed(self.revision)
+                    || link.record.is_unavailable(link.now))
+            {
+                return true;
+            }
+            if self.start_deadline.take().is_some() && link.throttled_since.is_some() {
+                link.request_wake(link.now);
+            }
+            self.awaits_start = false;
+            std::mem::take(&mut self.acknowledgements)
+                .into_iter()
+                .for_each(|packet| _ = link.packets.queue_packet(packet));
+        }
+        while let Some(removal) = self.removals.front()
+            && removal.texts.is_empty()
+            && link.record.is_committed(removal.revision)
         {
             // The majority of a partition sends commands to the filters in its copy of the record.
             if link.record.is_persistent() && link.session.server.control.node().may_be_isolated() {
-                link.request_wake(link.now + ISOLATION_POLL_INTERVAL);
+                link.request_wake(link.now + POLL_INTERVAL);
                 break;
-            } else if let Some((_, packet)) = self.unsubscribe_acknowledgements.pop_front() {
-                link.packets.queue_packet(packet);
+            } else if let Some(removal) = self.removals.pop_front() {
+                link.packets.queue_packet(Packet::from(removal.acknowledgement));
             }
         }
-        if self.acknowledgements.is_empty()
-            || self
-                .feeds
-                .iter()
-                .any(|feed| matches!(feed.state, FeedState::New | FeedState::Restarting))
-        {
-            return false;
-        } else if self.is_filter_starting(link.now) {
-            return true;
-        }
-        if !link.record.is_committed(self.revision) && !link.record.is_unavailable(link.now) {
-            return true;
-        }
-        self.unacknowledged_time = None;
-        for packet in std::mem::take(&mut self.acknowledgements) {
-            link.packets.queue_packet(packet);
-        }
-        self.send_acknowledgements(link)
+        false
     }
 }

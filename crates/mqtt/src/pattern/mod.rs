@@ -21,6 +21,11 @@ impl<'a> Captures<'a> {
         self.0.iter().find(|(other, _)| *other == name).map(|(_, value)| *value)
     }
 
+    /// Returns a copy that can also take values with a shorter lifetime.
+    pub fn reborrow(&self) -> Captures<'_> {
+        Captures(self.0.iter().copied().collect())
+    }
+
     /// Returns the value of `name`, which becomes `value` if it had none.
     pub fn get_or_insert(&mut self, name: &'a str, value: &'a str) -> &'a str {
         self.get(name).unwrap_or_else(|| {

@@ -104,7 +104,8 @@ impl ClaimRequest {
     /// a later connection, and with `state_too_large` if its shard is full.
     pub async fn claim_record(&self) -> Result<Claim, CellError> {
         let owner = loop {
-            if let Some(owner) = retry_transient(|| self.write_owner()).await? {
+            let write_owner = || self.session.write_with_eviction(|| self.write_owner());
+            if let Some(owner) = retry_transient(write_owner).await? {
                 break owner;
             }
         };

@@ -9,11 +9,13 @@
 //! connection and no sweep that saw the older owner can change it.
 
 mod claim;
+mod eviction;
 mod local_wills;
 mod replica_copy;
 mod sweep;
 mod writer;
 
+use std::collections::HashSet;
 use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +28,7 @@ use cellswarm_types::{
 };
 pub use claim::{Claim, ClaimRequest};
 pub use local_wills::{LocalWill, LocalWills, persist_local_wills};
-pub use replica_copy::{ReplicaCopy, StoredFilters, read_local_copy};
+pub use replica_copy::{RecordCopy, ReplicaCopy, read_local_copy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use sweep::{Sweeper, start_sweeps};
@@ -34,10 +36,13 @@ pub use writer::{RecordEvent, RecordWriter, Revision};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::epoch::ConnectionEpoch;
+use crate::outbound::StoredFilter;
 use crate::retry::OPERATION_TIMEOUT;
 
 /// All nodes of a swarm must use the same value.
 pub const SHARD_COUNT: usize = 64;
+/// The length of the token's hash in a [`ClientKey`].
+const TOKEN_HASH_BYTES: usize = 8;
 const MAX_PAGE_BYTES: u32 = 32 << 10;
 /// A record outlives its connection by this much, so that the next connection's epoch, which then
 /// comes from a clock, is higher even if that clock is behind.
@@ -71,34 +76,40 @@ enum KeyKind {
     Entry,
 }
 
-/// Names one entry of a persistent session.
+/// Names one entry of a persistent session. Only disk format 5 and earlier ones write the entries for
+/// which `is_obsolete` or `is_legacy_progress` holds.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum EntryKey {
     Filter(String),
     /// A QoS 2 publish from the client that it has not released.
     Receipt(NonZeroU16),
-    /// A command that the client has not acknowledged.
     Delivery(NonZeroU16),
-    /// The position up to which a feed's events have become deliveries, by hash of its source.
     Position(u64),
-    /// The commands of a cell that a feed has passed, by hash of its source.
     Cursor(CellId, u64),
-    /// Only disk format 3 has it. It is deleted when the session resumes.
     PendingValue(CellId, u64),
-    /// When a cross-cell feed began, by hash of its source.
     CalendarStart(CellId),
-    /// One page of the packet IDs that the session must not use again.
+    /// One page of the packet IDs of QoS 2 exchanges that were never released.
     AbandonedIds(u16),
-    /// The latest time of a cursor that did not fit into the record.
     CursorOverflow,
-    /// Present until the client has been told that events are lost.
     Gap,
-    /// The last change of the event routes that the positions take into account.
     RouteRevision,
     /// One page of the packet IDs with which a QoS 2 PUBLISH was sent twice.
     ResentIds(u16),
-    /// The last delivered event of the topics that a cross-cell feed would read again.
     DeliveredEvents,
+    /// The epoch of the session's first connection. It is stored with the first filter.
+    SessionEpoch,
+    /// The cell whose consumer may use one block of packet IDs.
+    PacketIdBlock(u16),
+    /// When a session of disk format 5 or earlier first resumed in a later one.
+    MigrationTime,
+}
+
+impl EntryKey {
+    /// True for an entry that is deleted when its session resumes.
+    pub fn is_obsolete(&self) -> bool {
+        use EntryKey::*;
+        matches!(self, PendingValue(..) | CalendarStart(_) | Gap | RouteRevision | DeliveredEvents)
+    }
 }
 
 /// The latest connection of a client.
@@ -179,6 +190,40 @@ async fn scan_shard(
             return Ok(entries);
         }
     }
+}
+
+async fn list_owners(
+    control: &Control,
+    shard_index: usize,
+    key_prefix: &[u8],
+) -> Result<Vec<(ClientKey, Owner)>, CellError> {
+    let prefix = [&encode_value(&KeyKind::Owner)[..], key_prefix].concat();
+    let entries = scan_shard(control, shard_index, prefix.into()).await?;
+    entries
+        .iter()
+        .map(|(key, value)| Ok((decode_value(&[key_prefix, key].concat())?, decode_value(value)?)))
+        .collect()
+}
+
+/// Returns the filters of the sessions of one shard that can resume.
+pub async fn list_stored_filters(
+    control: &Control,
+    shard_index: usize,
+) -> Result<Vec<(ClientKey, String, StoredFilter)>, CellError> {
+    let (owners, clock) =
+        (list_owners(control, shard_index, &[]).await?, control.node().read_clock());
+    let owners = owners.into_iter().filter(|(_, owner)| owner.is_resumable(&clock));
+    let sessions =
+        HashSet::<_>::from_iter(owners.map(|(client_key, owner)| (client_key, owner.session_id)));
+    let mut filters = Vec::new();
+    for (key, value) in scan_shard(control, shard_index, encode_value(&KeyKind::Entry)).await? {
+        if let (client_key, session_id, EntryKey::Filter(text)) = decode_value(&key)?
+            && sessions.contains(&(client_key, session_id))
+        {
+            filters.push((client_key, text, StoredFilter::decode_entry(&value)?));
+        }
+    }
+    Ok(filters)
 }
 
 /// Reads and writes the record of one client.

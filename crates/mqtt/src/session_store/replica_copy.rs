@@ -7,24 +7,31 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cellswarm_types::{Section, ValueId};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{ClientKey, KeyKind, Owner, decode_value, encode_value, get_shard_cell};
+use super::{ClientKey, EntryKey, KeyKind, Owner, decode_value, encode_value, get_shard_cell};
 use crate::MqttServer;
-use crate::outbound::SessionCopy;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the time in which a copy crosses a slow link.
+const MAX_COPY_BYTES: usize = 128 << 10;
 
-pub type StoredFilters = Box<SessionCopy>;
+#[derive(Serialize, Deserialize)]
+pub struct RecordCopy {
+    pub entries: Vec<(EntryKey, Bytes)>,
+    /// False if it lacks filters, to stay within [`MAX_COPY_BYTES`].
+    pub is_complete: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct ReplicaCopy {
     value_id: Option<ValueId>,
     owner: Owner,
-    filters: StoredFilters,
+    record: RecordCopy,
 }
 
 pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Option<ReplicaCopy> {
@@ -34,17 +41,27 @@ pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Opti
     let owner: Owner =
         decode_value(state.get(&encode_value(&(KeyKind::Owner, client_key)))?).ok()?;
     let prefix = encode_value(&(KeyKind::Entry, client_key, owner.session_id));
-    let mut filters = StoredFilters::default();
-    for (key, entry) in state.scan_prefix(&prefix) {
-        filters.add_entry(decode_value(&key[prefix.len()..]).ok()?, entry).ok()?;
+    let (mut record, mut byte_count) = (RecordCopy { entries: Vec::new(), is_complete: true }, 0);
+    // The filters come first, and the entries that qualify them must not be cut off.
+    for (key, entry) in Vec::from_iter(state.scan_prefix(&prefix)).into_iter().rev() {
+        let entry_key = decode_value(&key[prefix.len()..]).ok()?;
+        if matches!(entry_key, EntryKey::Receipt(_) | EntryKey::PacketIdBlock(_)) {
+            continue;
+        }
+        byte_count += key.len() - prefix.len() + entry.len();
+        if byte_count > MAX_COPY_BYTES {
+            record.is_complete = false;
+            break;
+        }
+        record.entries.push((entry_key, Bytes::copy_from_slice(entry)));
     }
-    Some(ReplicaCopy { value_id: server.control.node().get_value_id(cell).await, owner, filters })
+    Some(ReplicaCopy { value_id: server.control.node().get_value_id(cell).await, owner, record })
 }
 
 impl ReplicaCopy {
     /// Returns `None` if it has no session to resume.
-    pub fn into_filters(self, server: &MqttServer, client_key: ClientKey) -> Option<StoredFilters> {
-        server.is_session_resumable(client_key, &self.owner).then_some(self.filters)
+    pub fn into_record(self, server: &MqttServer, client_key: ClientKey) -> Option<RecordCopy> {
+        server.is_session_resumable(client_key, &self.owner).then_some(self.record)
     }
 }
 

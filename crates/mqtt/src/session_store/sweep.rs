@@ -16,9 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::local_wills::store_abandoned_entries;
-use super::{
-    ClientKey, KeyKind, Owner, Record, SHARD_COUNT, decode_value, encode_value, scan_shard,
-};
+use super::{ClientKey, KeyKind, Owner, Record, SHARD_COUNT, list_owners};
 use crate::MqttServer;
 use crate::will::{EndedConnection, Will};
 
@@ -152,11 +150,7 @@ impl Shard {
     ) -> Result<Vec<(ClientKey, Owner)>, CellError> {
         let (control, mut owners) = (&self.server.control, Vec::new());
         if is_assigned || clients.len() > MAX_SINGLE_READS {
-            for (key, value) in
-                scan_shard(control, self.index, encode_value(&KeyKind::Owner)).await?
-            {
-                owners.push((decode_value(&key)?, decode_value(&value)?));
-            }
+            owners = list_owners(control, self.index, &[]).await?;
         } else {
             for &client_key in clients {
                 let record = Record { control: control.clone(), client_key };

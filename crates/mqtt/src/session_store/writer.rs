@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -17,9 +18,10 @@ use futures_util::future::BoxFuture;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::{Claim, EntryKey, Owner, Record, decode_value, encode_value};
+use super::{Claim, EntryKey, Owner, decode_value, encode_value};
 use crate::outbound::StoredFilter;
 use crate::retry::retry_transient;
+use crate::session::Session;
 
 /// After a batch has been in flight for this long, current values no longer wait for the record.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,14 +32,14 @@ type Batch = BTreeMap<EntryKey, Option<Bytes>>;
 
 /// Numbers the batches of one connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Revision(u64);
+pub struct Revision(pub u64);
 
 pub enum RecordEvent {
     /// The stored entries, without those that this connection has changed in the meantime.
     /// A filter that it has subscribed to again is merged with the stored one, as is a page of IDs.
     Loaded(Vec<(EntryKey, Bytes)>),
     Committed,
-    /// See [`RecordWriter::is_over_quota`].
+    /// The batch did not fit into the record's cell. It is repeated with later changes.
     Refused,
 }
 
@@ -52,7 +54,7 @@ enum State {
 }
 
 pub struct RecordWriter {
-    record: Record,
+    session: Arc<Session>,
     state: State,
     is_persistent: bool,
     /// The changes of the next batch. An empty batch verifies the ownership.
@@ -68,14 +70,14 @@ pub struct RecordWriter {
 impl RecordWriter {
     /// Unless `is_persistent`, changes are discarded and count as committed at once.
     pub fn new(
-        record: Record,
+        session: Arc<Session>,
         claim: Option<BoxFuture<'static, Result<Claim, CellError>>>,
         is_persistent: bool,
     ) -> Self {
         let state = claim.map_or(State::Anonymous, State::Claiming);
         let (started, committed) = Default::default();
         Self {
-            record,
+            session,
             state,
             is_persistent,
             next_batch: None,
@@ -120,11 +122,6 @@ impl RecordWriter {
 
     pub fn is_unavailable(&self, now: Instant) -> bool {
         !self.is_loaded() || self.stall_time.is_some_and(|time| time <= now)
-    }
-
-    /// True if the last batch did not fit into the record's cell. It is repeated with later changes.
-    pub fn is_over_quota(&self) -> bool {
-        self.is_over_quota
     }
 
     /// Returns the memory of the changes that wait for the batch in flight.
@@ -194,7 +191,7 @@ impl RecordWriter {
             self.started.0 += 1;
             self.stall_time.get_or_insert_with(|| Instant::now() + STALL_TIMEOUT);
             self.state =
-                State::Writing(owner, write_batch(self.record.clone(), owner, batch).boxed());
+                State::Writing(owner, write_batch(self.session.clone(), owner, batch).boxed());
         }
         match &mut self.state {
             State::Anonymous | State::Idle(_) => Poll::Pending,
@@ -258,10 +255,11 @@ impl RecordWriter {
 /// Returns `batch` if it must be repeated once the record's cell has room. A filter that does not
 /// fit is an error instead, because the client would rely on it after its SUBACK.
 async fn write_batch(
-    record: Record,
+    session: Arc<Session>,
     owner: Owner,
     batch: Batch,
 ) -> Result<Option<Batch>, CellError> {
+    let record = session.get_record();
     if batch.is_empty() {
         return retry_transient(|| record.verify_owner(&owner)).await.map(|()| None);
     }
@@ -271,7 +269,7 @@ async fn write_batch(
     let write_values =
         || record.write_values(Some(&owner), batch.iter().map(build_write).collect());
     let has_filter = batch.iter().any(|change| matches!(change, (EntryKey::Filter(_), Some(_))));
-    match retry_transient(write_values).await {
+    match retry_transient(|| session.write_with_eviction(write_values)).await {
         Err(error) if error.code == ErrorCode::StateTooLarge && !has_filter => {
             Box::pin(sleep(QUOTA_RETRY_DELAY)).await;
             Ok(Some(batch))

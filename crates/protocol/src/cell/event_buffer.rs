@@ -159,6 +159,9 @@ impl Transaction<'_> {
     fn drop_event(&mut self, buffer: &EventBuffer, key: &[u8]) {
         let Some(event) = self.value[buffer.section].get(key).map(decode_event) else { return };
         self.set(buffer.section, key, None);
+        if buffer.stream == EventStream::Events {
+            self.record_dropped_event(&event);
+        }
         if event.token > self.get_metadata(buffer.last_dropped_key) {
             self.set_metadata(buffer.last_dropped_key, event.token);
             self.set_metadata::<SwarmTime>(buffer.drop_time_key, event.swarm_time);

@@ -105,6 +105,8 @@ impl Transaction<'_> {
             EventPosition::After(token) => self.read_events_after(&buffer, token),
             EventPosition::Since(time) => self.read_events_since(&buffer, time),
         };
+        let first_token = events.first().map(|event| event.token);
+        let base_version = self.find_base_version(&buffer, first_token, start, gap);
         let expired_commands = events
             .extract_if(.., |event| self.has_event_expired(event))
             .filter(|event| !event.is_retained || current_values == CurrentValues::Never)
@@ -135,9 +137,36 @@ impl Transaction<'_> {
                     }
                     _ => Vec::new(),
                 },
+                last_commands: if includes_current_values && stream == EventStream::Events {
+                    self.list_last_commands(first_token)
+                } else {
+                    Vec::new()
+                },
+                base_version,
                 cursor: start.get_cursor_at(self.base_version),
             },
         })
+    }
+
+    /// Returns [`EventBatch::base_version`] of a read from `start` whose first event is `first`.
+    fn find_base_version(
+        &self,
+        buffer: &EventBuffer,
+        first: Option<FencingToken>,
+        start: EventPosition,
+        gap: Option<FencingToken>,
+    ) -> Version {
+        let end_key = first.map(build_token_key);
+        let mut entries = self.value[buffer.section].iter();
+        let previous = entries.rfind(|(key, _)| end_key.as_ref().is_none_or(|end| **key < **end));
+        let previous = previous.map_or(0, |(_, entry)| decode_event(entry).token.version);
+        match (gap, start) {
+            (None, _) => {
+                previous.max(self.get_metadata::<FencingToken>(buffer.last_dropped_key).version)
+            }
+            (Some(_), EventPosition::After(token)) => token.version,
+            (Some(_), _) => previous,
+        }
     }
 
     /// Returns the highest token that an event from before the last restore or recovery can have.

@@ -6,7 +6,7 @@
 pub(crate) mod backup_snapshot;
 pub(crate) mod calendar;
 mod callback_table;
-mod command_floors;
+mod consumers;
 mod current_values;
 mod deduplication;
 pub(crate) mod deletion;
@@ -78,15 +78,19 @@ enum MetadataKey {
     EndedValue = 26,
     /// The highest token of an evicted ended value.
     CancellationHorizon = 27,
-    /// The first byte of the key of a command floor. The key of its MQTT client follows.
+    /// Disk format 5: the first byte of the key of a command floor. The key of its MQTT client follows.
     CommandFloor = 28,
-    /// The highest token of an evicted command floor.
-    CommandFloorHorizon = 29,
-    /// The first byte of the key of a command's delivery. Its client, topic and token follow.
+    /// The highest token that an evicted consumer, or command floor, may have passed.
+    ConsumerHorizon = 29,
+    /// Disk format 5: the first byte of the key of a command's delivery. Its client, topic and token follow.
     CommandDelivery = 60,
-    /// The delivery logs are complete above this token. Absent until the cell emits a command.
+    /// The cell knows the deliveries above this token. Absent until it emits a command.
     DeliveryHorizon = 61,
-    DeliveryCount = 69,
+    /// The first byte of the key of a consumer. Its `ConsumerKey` follows.
+    Consumer = 63,
+    /// The first byte of the key of the last dropped command of a name. That name follows.
+    DroppedCommand = 64,
+    // Disk format 5 has a count of deliveries under 69.
     DeletedEvents = 62,
     /// The first byte of the key of each error record.
     Errors = 16,

@@ -93,15 +93,7 @@ impl Transaction<'_> {
             Operation::ReadEvents { stream, start, current_values } => {
                 self.read_events(*stream, *start, *current_values).map(encode_body)
             }
-            Operation::RaiseCommandFloor { client_key, connection_id, token, deliveries } => {
-                let floor = self.raise_command_floor(client_key, *connection_id, *token);
-                Ok(encode_body(self.update_delivery_log(
-                    client_key,
-                    *connection_id,
-                    floor,
-                    deliveries,
-                )))
-            }
+            Operation::AccessConsumer(request) => self.access_consumer(request).map(encode_body),
             Operation::GetVersion => Ok(Bytes::new()),
             Operation::Inspect => Ok(encode_body(self.describe_cell())),
             Operation::Scan { prefix, after, max_bytes } => {

@@ -38,6 +38,7 @@ pub fn get_observed_time(value: &Value) -> SwarmTime {
 /// A reader that resumes from an earlier time then gets a gap.
 pub fn record_recovery_gap(value: &mut Value, generation: u64, time: SwarmTime) {
     let token = FencingToken::at_end_of(get_generation_start(generation));
+    super::consumers::record_lost_commands(value, token, time);
     for buffer in [EVENTS, LOGS] {
         let metadata = &mut value[Section::Metadata];
         metadata.set(&[buffer.last_dropped_key as u8], Some(encode(&token).into()));

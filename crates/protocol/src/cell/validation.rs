@@ -46,7 +46,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
                 LastDroppedEvent,
                 LastDroppedLog,
                 CancellationHorizon,
-                CommandFloorHorizon,
+                ConsumerHorizon,
                 DeliveryHorizon,
             ]) || key.starts_with(&[EndedValue as u8]) =>
         {
@@ -62,7 +62,13 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             super::inbox::InboxEntry::decode_untrusted(entry).is_ok()
         }
         Section::Metadata if key.starts_with(&[CommandFloor as u8]) => {
-            decode::<super::command_floors::CommandFloor>(entry).is_ok()
+            decode::<FencingToken>(entry).is_ok()
+        }
+        Section::Metadata if key.starts_with(&[Consumer as u8]) => {
+            decode::<cellswarm_types::Consumer>(entry).is_ok()
+        }
+        Section::Metadata if key.starts_with(&[DroppedCommand as u8]) => {
+            decode::<Event>(entry).is_ok()
         }
         Section::Metadata if key.starts_with(&[CommandDelivery as u8]) => {
             key.len() > 16 && decode::<cellswarm_types::CommandDelivery>(entry).is_ok()

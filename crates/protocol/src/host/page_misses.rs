@@ -34,7 +34,7 @@ fn needs_whole_state(operation: &Operation) -> bool {
         Call { .. } | Send(_) | GetSourceProgress { .. } => false,
         GetVersion | Inspect | RaiseGeneration { .. } | ReleaseSnapshot { .. } => false,
         RetryTimer { .. } | CancelTimer { .. } | Resume => false,
-        ReadEvents { .. } | RaiseCommandFloor { .. } => false,
+        ReadEvents { .. } | AccessConsumer(_) => false,
     }
 }
 

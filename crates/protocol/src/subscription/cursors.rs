@@ -244,7 +244,7 @@ impl Subscriptions {
             }
         }
         if cursor.is_some() && batch.gap.is_none() {
-            batch.current_values = None;
+            (batch.current_values, batch.last_commands) = (None, Vec::new());
         }
         self.registry.set_cursor(id, cell, Some(batch.cursor.version));
         batch.events.retain(|event| filter.matches_name(&event.name));

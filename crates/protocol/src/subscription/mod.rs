@@ -14,7 +14,6 @@
 mod catch_ups;
 mod cursors;
 mod deferred_reads;
-mod dense_map;
 mod link;
 mod links;
 mod location;
@@ -228,7 +227,12 @@ impl Subscriptions {
         let cursor = FencingToken::at_end_of(segment.get_end_version());
         let Segment { cell, stream, base_version, events, deletion } = segment;
         let ended_values = deletion.map(|deletion| deletion.ended_values).unwrap_or_default();
-        let batch = EventBatch { events, ended_values, ..EventBatch::new(cell.clone(), cursor) };
+        let batch = EventBatch {
+            events,
+            ended_values,
+            base_version,
+            ..EventBatch::new(cell.clone(), cursor)
+        };
         let batch = self.queues.share_batch(batch);
         let &Link { peer: host, ref channel, .. } = self.registry.links.get(link);
         let mut ids =

@@ -8,12 +8,11 @@ use std::time::Duration;
 use cellswarm_types::memory::PATTERN_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellPattern, EventBatch, EventPosition, FencingToken,
-    Interest, ReplicaId, SubscriptionId, SwarmTime, UpdateKind, Version,
+    CalendarStart, CellId, CellName, CellPattern, DenseMap, EventBatch, EventPosition,
+    FencingToken, Interest, ReplicaId, SubscriptionId, SwarmTime, UpdateKind, Version,
 };
 
 use super::catch_ups::CatchUpKey;
-use super::dense_map::DenseMap;
 use super::links::LinkIndex;
 use super::message::InterestChange;
 use super::registry::{Filter, PatternSubscription, Registry};
@@ -85,7 +84,8 @@ impl PatternSubscription {
             id,
             pattern: self.pattern.clone(),
             resume_time: self
-                .resume_time
+                .deleted_since
+                .or(self.resume_time)
                 .or((self.start != EventPosition::Now).then_some(self.start_time)),
             stream: self.filter.stream,
             swarm_time: self.creation_time,
@@ -106,6 +106,7 @@ impl Subscriptions {
             calendar_start: interest
                 .calendar_start
                 .or((interest.start == EventPosition::Now).then(|| CalendarStart::new(&clock))),
+            deleted_since: interest.deleted_since,
             pattern: pattern.clone(),
             filter: Filter::new(interest),
             start: interest.start,
@@ -218,7 +219,7 @@ impl Subscriptions {
     /// Gives catch-ups to some unread cells of each pattern.
     pub(super) fn queue_unread_cells(&mut self) {
         for (&id, subscription) in &mut self.registry.patterns {
-            if subscription.unread_cells.len() == 0
+            if subscription.unread_cells.is_empty()
                 || subscription.is_starting()
                 || self.queues.count_updates(id) > MAX_UPDATES_FOR_READ
             {
@@ -322,7 +323,7 @@ impl Subscriptions {
                     // Even a read that has just begun can return events of any age.
                     Some(time)
                         if self.catch_ups.contains_subscription(id)
-                            || subscription.unread_cells.len() > 0 =>
+                            || !subscription.unread_cells.is_empty() =>
                     {
                         time
                     }

@@ -12,12 +12,11 @@ use cellswarm_types::codec::encode;
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellName, CellPattern, Charge, EventStream, Quota, RecordHeader, SubscriptionId,
-    SwarmTime, Timestamp,
+    CellId, CellName, CellPattern, Charge, DenseMap, EventStream, Quota, RecordHeader,
+    SubscriptionId, SwarmTime, Timestamp,
 };
 use rustc_hash::FxHashSet;
 
-use super::dense_map::DenseMap;
 use super::link::FRAME_BYTES;
 use super::links::{LinkIndex, Links};
 use super::message::{InterestChange, Notice};
@@ -105,6 +104,7 @@ fn create_unhosted_filter(
 
 /// Returns the dormant cells of `pattern` that may have been deleted since `resume_time`, newest first.
 /// A read of such a cell reports the events that its deletion dropped, and returns its fallbacks.
+/// Every replica names it, because its last host may have failed before gossip shows that.
 fn list_deleted_cells(
     context: &Context,
     replicas: &ReplicaTable,
@@ -116,13 +116,13 @@ fn list_deleted_cells(
         context.now.0.checked_sub(age_ms.saturating_add(1).saturating_mul(1000)).map(Timestamp);
     let deletions = replicas.get_packed_table().iter().filter_map(|entry| {
         let PackedRole::Dormant { since } = entry.replica.role else { return None };
-        let host = entry.replica.promised.proposer;
-        (since >= min_time && (host == context.local_replica() || !context.is_alive(host)))
-            .then(|| (entry.decode_name(), since))
+        (since >= min_time).then(|| (entry.decode_name(), since))
     });
     let mut deletions = Vec::from_iter(deletions.filter(|(cell, _)| pattern.matches_cell(cell)));
     deletions.sort_unstable_by_key(|(.., time)| std::cmp::Reverse(*time));
-    let max_count = MAX_LISTED_DELETIONS / context.environment.count_members().max(1);
+    let member_count = context.environment.count_members().max(1);
+    let max_count =
+        MAX_LISTED_DELETIONS * context.settings.replica_count.min(member_count) / member_count;
     deletions.into_iter().take(max_count).map(|(cell, ..)| cell).collect()
 }
 

@@ -77,6 +77,8 @@ impl QueuedBatch {
             cancellation_horizon,
             gap,
             deleted_events,
+            last_commands,
+            base_version,
             cursor,
         } = &self.batch.value;
         let select_events = |events: &[Event]| -> Vec<Event> {
@@ -101,6 +103,8 @@ impl QueuedBatch {
             cancellation_horizon: *cancellation_horizon,
             gap: *gap,
             deleted_events: deleted_events.clone(),
+            last_commands: select_events(last_commands),
+            base_version: *base_version,
             cursor: *cursor,
         };
         Update { subscription: self.subscription, kind: UpdateKind::Batch(batch) }

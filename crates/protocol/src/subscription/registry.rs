@@ -9,14 +9,13 @@ use std::ops::Bound;
 
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CalendarStart, CellId, CellName, CellPattern, EndedValue, EventPosition, EventStream, Interest,
-    PeerStatus, ReplicaId, SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
+    CalendarStart, CellId, CellName, CellPattern, DenseMap, EndedValue, EventPosition, EventStream,
+    Interest, PeerStatus, ReplicaId, SubscriberId, SubscriptionId, SwarmTime, Timestamp, Version,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::dense_map::DenseMap;
 use super::links::{LinkIndex, Links};
 use super::location::Location;
 use super::message::InterestChange;
@@ -89,6 +88,7 @@ pub(super) struct PatternSubscription {
     pub creation_time: SwarmTime,
     pub start_time: SwarmTime,
     pub calendar_start: Option<CalendarStart>,
+    pub deleted_since: Option<SwarmTime>,
     pub cursors: DenseMap<CellId, Version>,
     /// The cells that need a read, and have no catch-up yet. A version other than 0 replaces
     /// `start_time` for the first read.

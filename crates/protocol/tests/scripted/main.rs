@@ -4,6 +4,7 @@ mod backup;
 mod batching;
 mod calendar;
 mod cluster;
+mod consumers;
 mod current_values;
 mod damaged_values;
 mod decoding;

@@ -1,11 +1,11 @@
 //! `/v1/routes` and `/v1/mqtt`: the routes between MQTT topics and cells, and dropped messages.
 
 use axum::Json;
-use cellswarm_api::{DropList, Route, RouteList, Scope, paths};
+use cellswarm_api::{DropList, ForceQuery, Route, RouteList, Scope, paths};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody, PathSegment};
+use crate::http::{ApiResult, Caller, JsonBody, PathSegment, QueryString};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -53,9 +53,13 @@ async fn put_route(
     Ok(Json(route))
 }
 
-/// Removes an MQTT route, and returns it.
-#[utoipa::path(delete, path = paths::ROUTE, responses((status = OK, body = Route)))]
-async fn remove_route(caller: Caller, PathSegment(name): PathSegment) -> ApiResult<Json<Route>> {
+/// Removes an MQTT route, and returns it. A command that waits for it is a `conflict` without `force`.
+#[utoipa::path(delete, path = paths::ROUTE, params(ForceQuery), responses((status = OK, body = Route)))]
+async fn remove_route(
+    caller: Caller,
+    PathSegment(name): PathSegment,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
+) -> ApiResult<Json<Route>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(cellswarm_mqtt::remove_route(control, &name, caller.deadline).await?))
+    Ok(Json(cellswarm_mqtt::remove_route(control, &name, force, caller.deadline).await?))
 }

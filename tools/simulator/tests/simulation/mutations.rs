@@ -74,7 +74,8 @@ const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 5] = [
 ];
 
 /// The tests of other crates that run mutations.
-const OTHER_TEST_PATHS: [&str; 2] = ["../../crates/protocol/tests", "../../crates/storage/tests"];
+const OTHER_TEST_PATHS: [&str; 3] =
+    ["../../crates/delivery/tests", "../../crates/protocol/tests", "../../crates/storage/tests"];
 
 /// Returns the concatenation of the Rust files under `path`.
 fn read_sources(path: &Path) -> String {

@@ -4,7 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-pub(super) struct DenseMap<K, V> {
+pub struct DenseMap<K, V> {
     entries: Vec<(K, V)>,
     /// The indexes of `entries`, in order of key.
     order: Vec<u32>,
@@ -19,6 +19,10 @@ impl<K, V> Default for DenseMap<K, V> {
 impl<K: Ord + Copy, V> DenseMap<K, V> {
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {

@@ -1,0 +1,132 @@
+//! Keeps the retained messages of a bridged broker equal to the current values.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cellswarm_delivery::{Message, hash_topic};
+use cellswarm_types::{CellId, CellName, Event, FencingToken};
+use rmqtt_codec::types::{Publish, QoS};
+
+use crate::connection::Link;
+
+/// Bounds the memory of a bridge that has very many topics.
+const MAX_RETAINED_STATE_COUNT: usize = 16_384;
+
+/// A cell, and the hash of a topic.
+type TopicKey = (CellId, u64);
+
+/// The retained message of one topic at a bridged broker.
+#[derive(Clone, Copy)]
+struct RetainedState {
+    is_retained: bool,
+    cell: CellId,
+    /// That of the retained value. Without one, the values of `cell` up to this token have ended.
+    token: FencingToken,
+}
+
+#[derive(Default)]
+pub struct Bridge {
+    /// MQTT 5 has no bridge flag. A bridge subscribes with No Local and Retain As Published instead.
+    pub is_version_5_bridge: bool,
+    /// By hash of the topic.
+    retained_states: BTreeMap<u64, RetainedState>,
+}
+
+impl Bridge {
+    pub fn is_bridge(&self, link: &Link) -> bool {
+        self.is_version_5_bridge || link.packets.is_bridge()
+    }
+
+    fn set_retained_state(&mut self, key: TopicKey, token: FencingToken, is_retained: bool) {
+        let (cell, topic_hash) = key;
+        if self.retained_states.len() < MAX_RETAINED_STATE_COUNT
+            || self.retained_states.contains_key(&topic_hash)
+        {
+            self.retained_states.insert(topic_hash, RetainedState { is_retained, cell, token });
+        }
+    }
+
+    /// Call it before `publish` of `message` goes to a bridge. A message without RETAIN would leave the
+    /// value that it replaces in place (MQTT-3.3.1-12). A topic that has only commands is never cleared.
+    /// A value that has ended while it was queued loses its RETAIN flag.
+    pub fn update_retained_message(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        message: &Message,
+        publish: &mut Publish,
+    ) {
+        let key = (cell.id(), hash_topic(&message.topic));
+        let (state, token) = (self.retained_states.get(&key.1), message.event.token);
+        if state
+            .is_some_and(|state| !state.is_retained && state.cell == key.0 && token <= state.token)
+        {
+            publish.retain = false;
+        } else if publish.retain {
+            self.set_retained_state(key, token, true);
+        } else if state.map_or(!message.is_command(), |state| state.is_retained) {
+            clear_retained_message(link, &message.topic);
+            // The value of `message` has not ended, so a later SUBSCRIBE gets it with RETAIN.
+            self.set_retained_state(key, FencingToken::default(), false);
+        }
+    }
+
+    /// Deletes the bridged broker's message on `topic`, unless it follows the ended value `token`.
+    pub fn end_retained_value(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        topic: &str,
+        token: FencingToken,
+    ) {
+        let key = (cell.id(), hash_topic(topic));
+        let state = self.retained_states.get(&key.1);
+        if state.is_some_and(|state| state.cell == key.0 && token < state.token) {
+            return;
+        }
+        if state.is_none_or(|state| state.is_retained) {
+            clear_retained_message(link, topic);
+        }
+        self.set_retained_state(key, token, false);
+    }
+
+    /// Call it for an `event` that is not sent. It has still replaced the earlier values of `topic`.
+    pub fn end_earlier_values(
+        &mut self,
+        link: &mut Link,
+        cell: &CellName,
+        topic: &str,
+        event: &Event,
+    ) {
+        let key = (cell.id(), hash_topic(topic));
+        let (state, token) = (self.retained_states.get(&key.1), event.token);
+        if state.is_some_and(|state| state.cell != key.0 || token < state.token) {
+            return;
+        }
+        if state.map_or(event.is_retained, |state| state.is_retained) {
+            clear_retained_message(link, topic);
+        }
+        let previous_token = match token.index.checked_sub(1) {
+            Some(index) => FencingToken { index, ..token },
+            None => FencingToken::at_end_of(token.version.saturating_sub(1)),
+        };
+        self.set_retained_state(key, previous_token, false);
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.retained_states.len() * size_of::<(u64, RetainedState)>()
+    }
+}
+
+/// An empty retained publish deletes the retained message (MQTT-3.3.1-10).
+fn clear_retained_message(link: &mut Link, topic: &str) {
+    link.packets.queue_packet(Publish {
+        dup: false,
+        retain: true,
+        qos: QoS::AtMostOnce,
+        topic: topic.into(),
+        packet_id: None,
+        payload: Bytes::new(),
+        properties: None,
+    });
+}
