@@ -82,22 +82,25 @@ impl<T: Target> Worker<T> {
     }
 
     /// Sends the writes that `phase` would, each as soon as an earlier one has its answer.
+    /// Fails if none succeeds for `RETRY_TIMEOUT`.
     pub async fn replay_writes(
         &self,
         sampler: &mut ArrivalSampler,
         phase: Phase,
         sent_count: &AtomicU64,
     ) -> Result<()> {
+        let deadline = std::cell::Cell::new(Instant::now() + RETRY_TIMEOUT);
         let send_write = async |Arrival { cell_index, action, .. }| {
             sent_count.fetch_add(1, Ordering::Relaxed);
             let Action::Write { sender_index, .. } = action else { return Ok(()) };
-            let (cell_number, deadline) =
-                (self.cell_numbers[cell_index], Instant::now() + RETRY_TIMEOUT);
+            let cell_number = self.cell_numbers[cell_index];
             let prepare_write = async || self.target.prepare_write(cell_number, sender_index).await;
-            let mut write = retry_until(deadline, prepare_write).await?;
+            let mut write = retry_until(|| deadline.get(), prepare_write).await?;
             let lower_bound = self.borrow_ledger(cell_index).start_write();
             let value =
-                retry_until(deadline, async || self.target.send_write(&mut write).await).await?;
+                retry_until(|| deadline.get(), async || self.target.send_write(&mut write).await)
+                    .await?;
+            deadline.set(Instant::now() + RETRY_TIMEOUT);
             let result = self.borrow_ledger(cell_index).acknowledge_write(value, lower_bound);
             self.record_check(cell_index, result);
             anyhow::Ok(())
@@ -114,7 +117,7 @@ impl<T: Target> Worker<T> {
         let cells = stream::iter(self.cell_numbers.iter().zip(&self.ledgers)).map(Ok);
         let initialize_ledger = async |(&cell_number, ledger): (&u64, &RefCell<Ledger>)| {
             let deadline = Instant::now() + RETRY_TIMEOUT;
-            let result = retry_until(deadline, async || get_counter(cell_number).await).await;
+            let result = retry_until(|| deadline, async || get_counter(cell_number).await).await;
             ledger.replace(Ledger::new(
                 result.with_context(|| format!("cannot set up cell {cell_number}"))?,
             ));
@@ -173,7 +176,8 @@ impl<T: Target> Worker<T> {
         let deadline = std::cell::Cell::new(Instant::now() + RETRY_TIMEOUT);
         let verify_cell = async |(cell_index, &cell_number): (usize, &u64)| {
             let read_counter = async || self.target.read_counter(cell_number).await;
-            let value = retry_until(deadline.get(), read_counter)
+            let cell_deadline = deadline.get();
+            let value = retry_until(|| cell_deadline, read_counter)
                 .await
                 .map_err(|failure| format!("cell {cell_number} is unreadable: {failure}"))?;
             deadline.set(Instant::now() + RETRY_TIMEOUT);
@@ -246,7 +250,8 @@ impl<T: Target> Worker<T> {
         message.record_result(&result);
         if is_outcome_unknown(&result) {
             let deadline = Instant::now() + RETRY_TIMEOUT;
-            result = retry_until(deadline, async || self.target.send_write(&mut write).await).await;
+            result =
+                retry_until(|| deadline, async || self.target.send_write(&mut write).await).await;
             if result.is_ok() {
                 message.recorder.borrow_mut().record_success(Instant::now(), cell_index);
             }
@@ -299,14 +304,14 @@ fn is_outcome_unknown<V>(result: &Result<V, Failure>) -> bool {
     matches!(result, Err(Failure { is_outcome_unknown: true, .. }))
 }
 
-/// Repeats `operation` until it succeeds, fails permanently, or fails after `deadline`.
+/// Repeats `operation` until it succeeds, fails permanently, or fails after the deadline.
 async fn retry_until<V>(
-    deadline: Instant,
+    get_deadline: impl Fn() -> Instant,
     mut operation: impl AsyncFnMut() -> Result<V, Failure>,
 ) -> Result<V, Failure> {
     loop {
         match operation().await {
-            Err(failure) if failure.is_transient && Instant::now() < deadline => {
+            Err(failure) if failure.is_transient && Instant::now() < get_deadline() => {
                 sleep(RETRY_DELAY).await
             }
             result => return result,

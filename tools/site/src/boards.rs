@@ -4,6 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -22,6 +24,7 @@ use crate::scenario::{Scenario, format_board_name};
 
 pub const MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 const SLOW_DISK_LIBRARY: &str = "libcellswarm_slow_disk.so";
+const PAGE_BYTES: usize = 4096;
 const LISTEN_PORT: u16 = 7400;
 const HTTP_PORT: u16 = 7401;
 pub const MQTT_PORT: u16 = 1883;
@@ -68,6 +71,18 @@ fn find_slow_disk_library() -> Result<PathBuf> {
     Ok(library)
 }
 
+/// Returns a copy of `binary` in `directory`, whose pages are cached singly and charged to no board.
+/// The kernel may cache the original in blocks of up to 2 MiB, which a process maps whole, so a
+/// node's resident memory would depend on how its binary was written.
+pub fn copy_executable(binary: &Path, directory: &Path) -> Result<PathBuf> {
+    let bytes = std::fs::read(binary)
+        .with_context(|| format!("cannot read the node's binary {}", binary.display()))?;
+    let path = directory.join("cellswarm");
+    let mut file = File::options().write(true).create_new(true).mode(0o700).open(&path)?;
+    bytes.chunks(PAGE_BYTES).try_for_each(|page| file.write_all(page))?;
+    Ok(path)
+}
+
 /// Fails if a process on a card in `disk_directory` exceeds one of the card's limits.
 pub fn verify_card(disk_directory: &Path) -> Result<CardMeasurement> {
     let (card, directory) = (Card::create()?, tempfile::tempdir_in(disk_directory)?);
@@ -109,10 +124,6 @@ pub fn set_limits_lifted(
 impl Boards {
     pub fn start(scenario: &Scenario, network: &Network, paths: &NodePaths) -> Result<Self> {
         let library = find_slow_disk_library()?;
-        // The first reader of a page is charged for it, and no board should pay for all.
-        let mut binary = File::open(paths.binary)
-            .with_context(|| format!("cannot open the node's binary {}", paths.binary.display()))?;
-        std::io::copy(&mut binary, &mut std::io::sink())?;
         ControlGroup::remove_stale_groups()?;
         let limits =
             BoardLimits { memory_bytes: MEMORY_LIMIT_BYTES, core_count: scenario.cores_per_board };

@@ -14,7 +14,9 @@ use cellswarm_launcher::{SwarmSetup, wait_for_termination};
 use cellswarm_load::{PublishTrace, Verification};
 use futures_util::future::try_join_all;
 
-use crate::boards::{Boards, Hardware, NodePaths, ProcessIds, set_limits_lifted, verify_card};
+use crate::boards::{
+    Boards, Hardware, NodePaths, ProcessIds, copy_executable, set_limits_lifted, verify_card,
+};
 use crate::commands::time_commands;
 use crate::degradation::injection::Injector;
 use crate::degradation::{DegradedBoard, resolve_degradations};
@@ -158,8 +160,13 @@ impl Site<'_> {
             .context("--disk-dir must be a writable directory")?;
         let data_directory = if *reuse_disks { disk_dir } else { temporary_directory.path() };
         let new_key_file = data_directory.join("swarm.key");
+        evict_directory(data_directory)?;
+        let binary = match self.scenario.use_cards {
+            true => copy_executable(&self.binary, temporary_directory.path())?,
+            false => self.binary.clone(),
+        };
         let paths = NodePaths {
-            binary: &self.binary,
+            binary: &binary,
             key_file: self.options.key_file.as_ref().unwrap_or(&new_key_file),
             data_directory,
             log_directory: &output_directory.join("logs"),
@@ -167,7 +174,6 @@ impl Site<'_> {
         if self.options.key_file.is_none() && !new_key_file.exists() {
             SwarmSetup { binary: paths.binary, key_file: paths.key_file }.create_key_file().await?;
         }
-        evict_directory(data_directory)?;
         let mut boards = Boards::start(&self.scenario, &self.network, &paths)?;
         let clients = tokio::select! {
             clients = self.prepare_clients(&paths, boards.process_ids.clone(), boards.list_hardware()) => clients?,
