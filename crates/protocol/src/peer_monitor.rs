@@ -9,46 +9,17 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use cellswarm_types::flow_control::MIN_DELAYED_PATHS;
+use cellswarm_types::flow_control::{
+    FAILED_PROBE_INTERVAL, FAILURE_TIMEOUT, HEALTH_CHECK_INTERVAL, LOSS_DELAY, LOSS_LIFETIME,
+    MAX_BACKOFF_STEPS, MAX_FAILURE_TIMEOUT, MAX_PING_ROUND_TRIP, MAX_PROBE_PAUSE,
+    MAX_RECOVERY_TIME, MAX_RECOVERY_TIME_PER_PEER, MAX_UNREACHABLE_PROBE_INTERVAL,
+    MIN_DELAYED_PATHS, PAUSE_PER_ANSWER_DELAY, PEER_OBSERVATION_LIFETIME, PROBE_INTERVAL,
+    RECOVERY_PROBE_DURATION, RECOVERY_TIME_OF_ALL_PEERS, ROUND_TRIP_PER_BACKOFF_STEP,
+    ROUND_TRIPS_PER_FAILURE, SUSPICION_TIMEOUT, UNREACHABLE_PROBE_INTERVAL_PER_PEER,
+};
 use cellswarm_types::{PathDelay, RateBucket, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-
-pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(30);
-/// After this long without an answer, requests go to another replica.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(60);
-/// After this long without an answer, a host loses each cell for which a request waits.
-pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_millis(200);
-/// After this much further silence, the peer is lost, and its idle cells are taken over too.
-const LOSS_DELAY: Duration = Duration::from_millis(800);
-/// By then, gossip has reported a lost peer, unless other nodes reach it.
-const LOSS_LIFETIME: Duration = Duration::from_secs(5);
-const FAILED_PROBE_INTERVAL: Duration = Duration::from_millis(150);
-/// Limits the pings to unreachable peers to 50 per second when a partition hides many.
-const UNREACHABLE_PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
-/// Below [`OBSERVATION_LIFETIME`], so that such a peer stays failed between two pings.
-const MAX_UNREACHABLE_PROBE_INTERVAL: Duration = Duration::from_millis(1200);
-/// Peers return together, so after one has returned, that limit is lifted for this long.
-const RECOVERY_PROBE_DURATION: Duration = Duration::from_millis(400);
-/// Each peer that returns makes deferrable work wait for its share of this, while the backlog is served.
-const RECOVERY_TIME_OF_ALL_PEERS: Duration = Duration::from_secs(6);
-const MAX_RECOVERY_TIME_PER_PEER: Duration = Duration::from_millis(250);
-const MAX_RECOVERY_TIME: Duration = Duration::from_millis(2500);
-/// After a slow answer, the next probe waits for this multiple of its delay. Otherwise the pings of
-/// 300 nodes alone keep the link of a congested peer saturated.
-const PAUSE_PER_ANSWER_DELAY: u32 = 8;
-const MAX_PROBE_PAUSE: Duration = Duration::from_millis(800);
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(300);
-/// Older observations say nothing about the present.
-const OBSERVATION_LIFETIME: Duration = Duration::from_millis(1500);
-/// Each multiple of this round trip adds a timeout's base value to it.
-const ROUND_TRIP_PER_BACKOFF_STEP: Duration = Duration::from_millis(40);
-/// A longer round trip to one peer shows a pause or a stray packet, and not a full link.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-const MAX_BACKOFF_STEPS: u32 = 5;
-/// Any answer ends a silence, so this needs less margin than the timeout for one answer.
-const ROUND_TRIPS_PER_FAILURE: u32 = 2;
-const MAX_FAILURE_TIMEOUT: Duration = Duration::from_millis(1200);
 
 #[derive(Default)]
 struct PeerState {
@@ -90,11 +61,11 @@ fn count_backoff_steps(round_trip: Duration) -> u32 {
 impl PeerState {
     fn get_recent_round_trip(&self, now: Timestamp) -> Option<Duration> {
         let pong_time = self.last_pong.map(|(time, _)| time);
-        is_within(pong_time, now, OBSERVATION_LIFETIME).then_some(self.round_trip)
+        is_within(pong_time, now, PEER_OBSERVATION_LIFETIME).then_some(self.round_trip)
     }
 
     fn get_unanswered(&self, now: Timestamp) -> Option<(Timestamp, Timestamp)> {
-        self.unanswered.filter(|&(_, last)| now - last < OBSERVATION_LIFETIME)
+        self.unanswered.filter(|&(_, last)| now - last < PEER_OBSERVATION_LIFETIME)
     }
 }
 
@@ -171,7 +142,7 @@ impl PeerMonitor {
 
     fn estimate_round_trip(&self, peer: ReplicaId, now: Timestamp) -> Duration {
         let round_trip = self.peers.get(&peer).and_then(|state| state.get_recent_round_trip(now));
-        let round_trip = round_trip.filter(|&round_trip| round_trip <= MAX_QUEUE_DELAY);
+        let round_trip = round_trip.filter(|&round_trip| round_trip <= MAX_PING_ROUND_TRIP);
         let network_delay = self.path_delays.get(&peer).map(|delay| delay.network);
         self.median_round_trip.max(round_trip.max(network_delay).unwrap_or_default())
     }
@@ -238,7 +209,7 @@ impl PeerMonitor {
         let was_lost = self.loss_times.remove(&peer).is_some();
         let state = self.peers.entry(peer).or_default();
         let delay = state.get_unanswered(now).map_or(Duration::ZERO, |(first, _)| now - first);
-        let has_recovered = was_lost || delay > MAX_QUEUE_DELAY;
+        let has_recovered = was_lost || delay > MAX_PING_ROUND_TRIP;
         if has_recovered {
             self.recovered_at = Some(now);
             let cost = MAX_RECOVERY_TIME_PER_PEER.min(RECOVERY_TIME_OF_ALL_PEERS / peer_count);
@@ -278,7 +249,7 @@ impl PeerMonitor {
     }
 
     pub fn has_answered_recently(&self, peer: ReplicaId, now: Timestamp) -> bool {
-        self.has_answered_within(peer, now, OBSERVATION_LIFETIME)
+        self.has_answered_within(peer, now, PEER_OBSERVATION_LIFETIME)
     }
 
     /// True if `peer` has answered so recently that no other node can have found it to be down.
@@ -327,7 +298,7 @@ impl PeerMonitor {
     /// True if `peer` recently answered a ping and reported a working disk.
     pub fn can_vote(&self, peer: ReplicaId, now: Timestamp) -> bool {
         self.get_last_pong(peer)
-            .is_some_and(|(time, can_vote)| can_vote && now - time < OBSERVATION_LIFETIME)
+            .is_some_and(|(time, can_vote)| can_vote && now - time < PEER_OBSERVATION_LIFETIME)
     }
 
     pub fn has_disk_failure(&self, peer: ReplicaId) -> bool {
@@ -339,7 +310,7 @@ impl PeerMonitor {
         self.update_backoff(now);
         self.peers.retain(|_, state| {
             state.get_unanswered(now).is_some()
-                || is_within(state.answered_at, now, OBSERVATION_LIFETIME)
+                || is_within(state.answered_at, now, PEER_OBSERVATION_LIFETIME)
         });
     }
 
@@ -415,7 +386,7 @@ mod tests {
     #[test]
     fn backoff_expires_with_its_observations() {
         let mut monitor = create_monitor(&[500, 500]);
-        monitor.remove_expired(NOW + OBSERVATION_LIFETIME);
+        monitor.remove_expired(NOW + PEER_OBSERVATION_LIFETIME);
         assert_eq!(monitor.scale_timeout(FAILURE_TIMEOUT), FAILURE_TIMEOUT);
     }
 }

@@ -4,23 +4,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    CONTROL_INTERVAL, FLOOD_QUEUE_LENGTH, MAX_CREDIT_DELAY_MS, MAX_FLOOD_QUEUE_DELAY,
+    MAX_HOST_QUEUE_DELAY, MAX_SERVICE_TIME_SAMPLE, MIN_CREDIT_DELAY_MS, TARGET_DELAY,
+};
 use cellswarm_types::{Timestamp, WorkClass};
 
 use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::message::Feedback;
-use crate::scheduler::{CONTROL_INTERVAL, TARGET_DELAY};
-
-/// With a longer queue, a host would run only requests whose answers come too late.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// A queue of this length holds a flood, and not a few concurrent callers of a slow handler. It gets
-/// a lower limit, because the ingresses repeat each request that waits for long.
-const FLOOD_QUEUE_LENGTH: usize = 64;
-const MAX_FLOOD_QUEUE_DELAY: Duration = Duration::from_millis(150);
-/// Limits the effect of a pause of the process on the mean service time.
-const MAX_SERVICE_TIME_SAMPLE: Duration = Duration::from_millis(500);
-const MIN_CREDIT_DELAY_MS: u16 = 4;
-const MAX_CREDIT_DELAY_MS: u16 = 1000;
 
 /// Grows by a quarter in each control interval with too many requests, and shrinks by a sixteenth
 /// in each other one.
@@ -83,7 +75,7 @@ impl HostAdmission {
         }
         let scheduler = &context.node.scheduler;
 
-        let mut max_delay = MAX_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
+        let mut max_delay = MAX_HOST_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
         // A connection has one publish without a predecessor per cell, and repeats it until it succeeds.
         let position = delivery.forwarded.request.get_stream_position();
         let is_exempt =
@@ -100,7 +92,7 @@ impl HostAdmission {
             queue.front().map_or(Duration::ZERO, |oldest| context.now - oldest.received_at);
         (!is_exempt && is_flooded(queue.len(), expected_delay.min(oldest_delay)))
             || expected_delay > max_delay
-            || oldest_delay > MAX_QUEUE_DELAY
+            || oldest_delay > MAX_HOST_QUEUE_DELAY
     }
 
     pub fn create_refusal_feedback(&mut self, now: Timestamp) -> Feedback {

@@ -11,38 +11,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    ANONYMOUS_SENDER_COUNT, FLOW_STALL_TIMEOUT, LARGE_REQUEST_SHARE_DIVISOR, MAX_BATCH_COST,
+    MAX_BURST_DURATION, MAX_CREDIT_WAIT, MAX_REFUSAL_USAGE, MAX_WAITING_WINDOWS, MAX_WINDOW_AGE,
+    MIN_ANSWER_TIME, OVERLOAD_STALL_TIMEOUT,
+};
 use cellswarm_types::{CellId, CellResult, ErrorCode, Timestamp, WorkClass};
 use rustc_hash::FxHashMap;
 
-use super::flow::{Flow, FlowOutcome, STALL_TIMEOUT, WaitingRequest};
-use super::shedding::{LoadShedder, MAX_BURST_DURATION, OfferedCall};
+use super::flow::{Flow, FlowOutcome, WaitingRequest};
+use super::shedding::{LoadShedder, OfferedCall};
 use super::window::Window;
 use super::{Caller, Ingress, OverloadPolicy, PendingRequest, Stage};
 use crate::context::{Context, Schedule};
 use crate::delivery::{create_overload_error, get_request_cost};
 use crate::replica_table::ReplicaTable;
 use crate::scheduler::UsageTracker;
-
-/// A call that waits for a credit is refused after this long, if its host or this node is overloaded.
-const MAX_CREDIT_WAIT: Duration = Duration::from_millis(200);
-/// A cell's turn releases its waiting requests up to this cost, so that they share one proposal.
-const MAX_BATCH_COST: u32 = 128;
-/// During overload, a cell's answers arrive in batches that are up to this far apart.
-const OVERLOAD_STALL_TIMEOUT: Duration = Duration::from_millis(1200);
-/// A request leaves the window after this long, so that unavailable cells cannot fill it.
-const MAX_WINDOW_AGE: Duration = Duration::from_millis(400);
-/// With many cells, most have had no service from one ingress. Refusals count as usage up to this
-/// value, which tells a flood from a quiet cell and does not starve a busy one.
-const MAX_REFUSAL_USAGE: u32 = 3;
-/// During overload, this many windows of cells may wait.
-const MAX_WAITING_WINDOWS: usize = 4;
-/// The calls without a message ID all have the sender 0, which counts as this many senders.
-const ANONYMOUS_SENDER_COUNT: u32 = 32;
-/// Large requests to idle cells are ranked as small ones, up to one part in this many of all cost.
-/// Otherwise they would never be sent while small ones wait.
-const LARGE_REQUEST_SHARE_DIVISOR: u32 = 4;
-/// A request that has used half of its timeout is not sent with less than this left for the answer.
-const MIN_ANSWER_TIME: Duration = Duration::from_millis(250);
 
 /// The usage of a cell and of its next request's sender, and then that request's counter.
 type ReadyKey = (u64, u64);
@@ -295,8 +279,11 @@ impl Ingress {
             WaitingRequest { counter, sender: pending.sender, cost, is_ordered, arrived_at: now };
         let since = pending.submission.request.message_id.and_then(|id| id.since);
         let flow = &mut admission.flows.entry(cell).or_default().flow;
-        let stall_timeout =
-            if admission.shedder.is_shedding() { OVERLOAD_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        let stall_timeout = if admission.shedder.is_shedding() {
+            OVERLOAD_STALL_TIMEOUT
+        } else {
+            FLOW_STALL_TIMEOUT
+        };
         flow.detect_stall(
             now,
             context.scale_timeout(stall_timeout).max(2 * context.get_commit_duration()),

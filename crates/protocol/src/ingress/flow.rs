@@ -12,23 +12,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    ANSWERS_PER_NEW_CREDIT, COMMITTED_RESERVE, HEAD_WINDOW_PAUSE, INITIAL_OPEN_LIMIT,
+    MAX_CONSECUTIVE_HEADS, STALL_PROBE_INTERVAL,
+};
 use cellswarm_types::{ClassSelector, Timestamp, Version, WorkClass};
-
-/// A cell is stalled if it has answered none of its requests for this long.
-pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(300);
-/// A stalled cell gets one more request at this interval, because those in flight may be the cause.
-const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
-/// While the host has spare capacity, this many answers add a credit.
-const ANSWERS_PER_NEW_CREDIT: u32 = 4;
-/// The requests that a new flow may have in flight without credits. As in the slow start of TCP,
-/// answers raise the limit.
-const INITIAL_OPEN_LIMIT: usize = 32;
-/// Committed work may exceed that limit by this many requests.
-const COMMITTED_RESERVE: usize = 64;
-/// After this many stream heads, the oldest request has a turn. It may belong to no stream.
-const MAX_CONSECUTIVE_HEADS: u8 = 3;
-/// After the failure of a request in the [`HeadWindow`], it is closed for this long.
-const HEAD_WINDOW_PAUSE: Duration = Duration::from_secs(1);
 
 /// A flow may have [`INITIAL_OPEN_LIMIT`] stream heads in flight beyond its credits and its open limit.
 /// Those may all be held by publishes that wait for seconds in the backlog of a proxy.

@@ -18,6 +18,7 @@ mod window;
 use std::time::Duration;
 
 use admission::{Admission, Permit};
+use cellswarm_types::flow_control::PROGRESS_TIMEOUT;
 use cellswarm_types::{
     CellId, CellResult, ErrorCode, MessageId, Operation, RateBucket, ReplicaId, ReplicaSet,
     Request, SenderId, SenderKind, Timestamp, WorkClass,
@@ -42,8 +43,6 @@ use crate::{RequestId, Settings};
 
 /// The bits of an assigned sequence below the boot count.
 const COUNTER_BITS: u32 = 44;
-/// The time without any answer after which a request avoids its destination and searches further.
-const PROGRESS_TIMEOUT: Duration = Duration::from_millis(1000);
 
 /// What happens to a client's request for which the swarm has no capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

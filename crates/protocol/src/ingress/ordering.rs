@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use cellswarm_types::flow_control::MIN_RETRANSMISSION_TIMEOUT;
 use cellswarm_types::{CellId, Request, StreamId, WorkClass};
 
-use super::routing::MIN_RETRANSMISSION_TIMEOUT;
 use super::{Ingress, PendingRequest, Stage};
 use crate::context::Context;
 use crate::replica_table::ReplicaTable;

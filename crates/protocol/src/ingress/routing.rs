@@ -3,41 +3,24 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    BUSY_HOST_DELAY, EXHAUSTION_DELAY, FAILOVER_STALL_TIMEOUT, MAX_CHECK_INTERVAL,
+    MAX_RETRANSMISSION_TIMEOUT, MAX_RETRY_BUDGET_EXCESS, MAX_RETRY_DEBT, MAX_SCALED_CHECK_INTERVAL,
+    MIN_RETRANSMISSION_TIMEOUT, PROBE_INTERVAL, PROGRESS_TIMEOUT, RETRIES_PER_ANSWER, RETRY_COST,
+    SLOW_REQUEST_AGE,
+};
 use cellswarm_types::{
     CellId, CellResult, Config, ErrorCode, PeerStatus, RateBucket, ReplicaId, ReplicaSet, SenderId,
     SenderKind, Timestamp,
 };
 
-use super::{Caller, Ingress, PROGRESS_TIMEOUT, PendingRequest, Stage};
+use super::{Caller, Ingress, PendingRequest, Stage};
 use crate::context::Context;
 use crate::delivery::{create_overload_error, get_request_cost};
 use crate::message::{
     ForwardedReply, ForwardedRequest, Message, Origin, ReplyStatus, RequestNumber, ReturnPath,
 };
-use crate::peer_monitor::PROBE_INTERVAL;
 use crate::replica_table::ReplicaTable;
-
-pub(super) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
-const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
-/// The longest interval between two copies of a request that its destination already holds.
-const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
-/// The same under congestion. Only such a copy replaces a lost reply, so it counts toward a failover.
-const MAX_SCALED_CHECK_INTERVAL: Duration = Duration::from_millis(800);
-/// The pause after every replica has been tried.
-const EXHAUSTION_DELAY: Duration = Duration::from_millis(50);
-/// A cell whose host is silent may still answer through a relay. It is stalled after this long.
-const FAILOVER_STALL_TIMEOUT: Duration = Duration::from_millis(100);
-/// The pause before another copy goes to a host that has a backlog.
-const BUSY_HOST_DELAY: Duration = Duration::from_millis(300);
-/// From this age on, a request's retries and searches count against the retry budget.
-const SLOW_REQUEST_AGE: Duration = Duration::from_millis(300);
-/// The budget allows a burst of 1,000 messages, then 100 per second and two per answer.
-const RETRY_COST: Duration = Duration::from_millis(10);
-const MAX_RETRY_DEBT: Duration = Duration::from_secs(10);
-/// Searches are charged even beyond the budget. Without a bound, those of a partition would block
-/// all retries for long after its end. Sends may use half of it, and so go before calls.
-const MAX_RETRY_BUDGET_EXCESS: Duration = Duration::from_millis(200);
-const RETRIES_PER_ANSWER: u32 = 2;
 
 pub(super) fn charge_retries(budget: &mut RateBucket, now: Timestamp, message_count: u32) {
     let max_cost = (MAX_RETRY_DEBT + MAX_RETRY_BUDGET_EXCESS).saturating_sub(budget.get_debt(now));

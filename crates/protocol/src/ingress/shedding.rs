@@ -5,6 +5,10 @@
 
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    BUSY_TIME_PER_RETRY_DELAY, MAX_BURST_DURATION, MAX_CELL_WAIT, MAX_INGRESS_QUEUE_DELAY,
+    MAX_LIMITED_CELL_WAIT, MAX_WAITING_CALLS, MIN_IDLE_DURATION, RESERVED_CALLS_PER_CELL,
+};
 use cellswarm_types::{CellError, CellId, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -13,23 +17,6 @@ use super::{Ingress, OverloadPolicy};
 use crate::context::Context;
 use crate::delivery::create_overload_error;
 use crate::replica_table::ReplicaTable;
-
-/// A queue that has not been empty for this long holds an overload, and not a burst.
-pub(super) const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
-/// Refusals empty the queue for moments, so an overload ends only once it has been empty this long.
-const MIN_IDLE_DURATION: Duration = Duration::from_millis(300);
-/// During overload, a cell's queue takes further calls until its first has waited this long.
-const MAX_CELL_WAIT: Duration = Duration::from_millis(200);
-/// The same for a flow that its host limits, at any time. Credits release no batches.
-const MAX_LIMITED_CELL_WAIT: Duration = Duration::from_millis(100);
-/// During overload, all queues together hold as many calls as were answered in this time.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
-/// That leaves request memory, and a binary connection's tags, to quiet cells.
-const MAX_WAITING_CALLS: usize = 3000;
-/// A cell within its fair share may have this many waiting calls even if the queues are full.
-const RESERVED_CALLS_PER_CELL: usize = 8;
-/// The longer an overload has lasted, the later clients retry.
-const BUSY_TIME_PER_RETRY_DELAY: u32 = 8;
 
 /// A call with [`OverloadPolicy::Refuse`] that has not joined a queue yet.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +42,7 @@ pub(super) struct LoadShedder {
     /// Since when requests have kept waiting for this node.
     busy_since: Option<Timestamp>,
     last_busy_at: Timestamp,
-    /// In the current period of [`MAX_QUEUE_DELAY`], and in the previous one.
+    /// In the current period of [`MAX_INGRESS_QUEUE_DELAY`], and in the previous one.
     answer_counts: [usize; 2],
     period_end: Timestamp,
     /// The calls that were accepted in this turn, and that their connections have yet to submit.
@@ -76,7 +63,7 @@ impl LoadShedder {
     pub fn record_answer(&mut self, now: Timestamp) {
         if now >= self.period_end {
             self.answer_counts = [0, self.answer_counts[0]];
-            self.period_end = now + MAX_QUEUE_DELAY;
+            self.period_end = now + MAX_INGRESS_QUEUE_DELAY;
         }
         self.answer_counts[0] += 1;
     }

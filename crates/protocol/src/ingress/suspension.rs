@@ -9,6 +9,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    ATTEMPT_INTERVAL_PER_MESSAGE, MAX_RESUMED_REQUESTS, MIN_RESUMED_REQUESTS,
+    NO_MAJORITY_RETRY_DELAY_MS, RESERVED_BACKLOG_PER_CELL, RESUMPTION_TIMEOUT,
+    SUBSCRIPTION_READ_USAGE, SUSPENSION_CHECK_INTERVAL,
+};
 use cellswarm_types::memory::{NEW_REQUEST_BYTES, reduce_ceiling};
 use cellswarm_types::{CellError, CellId, ErrorCode, ReplicaId, ReplicaSet, Timestamp, WorkClass};
 
@@ -16,26 +21,11 @@ use super::{Ingress, OverloadPolicy, PendingRequest};
 use crate::context::Context;
 use crate::replica_table::ReplicaTable;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A cell may have moved, or may have a majority that this node cannot see. So the requests take
-/// turns at a further attempt, which together send 50 messages per second.
-const ATTEMPT_INTERVAL_PER_MESSAGE: Duration = Duration::from_millis(20);
-/// Half of the initial window, so that the backlog of an outage leaves room for new requests.
-const MAX_RESUMED_REQUESTS: usize = 32;
-/// This many may exceed the window, which attempts at cells without a majority can keep full.
-const MIN_RESUMED_REQUESTS: usize = 8;
-/// Admission counts no usage for a subscription's read. This ranks it after the calls of quiet cells.
-const SUBSCRIPTION_READ_USAGE: u32 = 3;
-/// A resumed request counts against that limit for this long at most.
-const RESUMPTION_TIMEOUT: Duration = Duration::from_millis(200);
-const RESERVED_BACKLOG_PER_CELL: usize = 16;
-const RETRY_DELAY_MS: u32 = 800;
-
 /// Replaces `overloaded` for a cell without a reachable majority.
 pub fn create_no_majority_error() -> CellError {
     let error = ErrorCode::Unavailable
         .with_message("the cell has no reachable majority; retry with the same message ID");
-    CellError { retry_after_ms: Some(RETRY_DELAY_MS), ..error }
+    CellError { retry_after_ms: Some(NO_MAJORITY_RETRY_DELAY_MS), ..error }
 }
 
 /// The recent usage of a request's cell, and the counter of that cell's newest request. So a quiet
@@ -228,7 +218,7 @@ impl Ingress {
         if suspended.get_next_timeout().is_none_or(|time| now < time) {
             return;
         }
-        suspended.check_at = now + CHECK_INTERVAL;
+        suspended.check_at = now + SUSPENSION_CHECK_INTERVAL;
         suspended.resumed.retain(|_, time| now < *time);
         suspended.find_resumable_requests(context, |counter| {
             let PendingRequest { cell, permit, .. } = *self.pending[&counter];

@@ -5,24 +5,14 @@
 
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    ANSWERS_PER_SAMPLE, CONGESTED_WINDOW_INCREMENT, CONTROL_INTERVAL, INITIAL_WINDOW_SIZE,
+    MAX_SAMPLE_INTERVALS, MAX_WINDOW_DECREASE, MIN_CONGESTED_HOSTS, MIN_WINDOW_SIZE,
+    SLOW_GROWTH_INTERVALS, TARGET_DELAY,
+};
 use cellswarm_types::{ReplicaId, Timestamp};
 
-use crate::scheduler::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
-
-/// Added in each congested interval. It keeps a floor of 32 when the window is not the cause.
-const CONGESTED_INCREMENT: u32 = 4;
-/// The fraction that an interval removes at an infinite delay. At twice the target it is half.
-const MAX_DECREASE: f32 = 0.125;
-const INITIAL_SIZE: u32 = 64;
-/// The window grows slowly for this many intervals after congestion.
-const SLOW_GROWTH_INTERVALS: u32 = 40;
-/// Fewer congested hosts limit only their own cells, through credits.
-const MIN_CONGESTED_HOSTS: u32 = 3;
-/// The hosts are judged on at least this many answers. With slow handlers, an interval has fewer.
-const ANSWERS_PER_SAMPLE: u32 = 8;
-const MAX_SAMPLE_INTERVALS: u32 = 10;
-/// The floor while every host is congested. Longer queues there would cause retransmissions.
-const MIN_SIZE: u32 = 12;
+use crate::scheduler::LoadMonitor;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum CongestedHosts {
@@ -74,7 +64,7 @@ pub(super) struct Window {
 impl Default for Window {
     fn default() -> Self {
         Self {
-            size: INITIAL_SIZE,
+            size: INITIAL_WINDOW_SIZE,
             in_flight_cost: 0,
             adjustment_time: Timestamp::default(),
             slow_growth_end: Timestamp::default(),
@@ -120,14 +110,16 @@ impl Window {
             .or(are_hosts_congested.then_some(TARGET_DELAY * 3 / 2));
         self.size = if let Some(delay) = delay {
             self.slow_growth_end = now + CONTROL_INTERVAL * SLOW_GROWTH_INTERVALS;
-            let decrease = MAX_DECREASE * (1.0 - TARGET_DELAY.div_duration_f32(delay));
+            let decrease = MAX_WINDOW_DECREASE * (1.0 - TARGET_DELAY.div_duration_f32(delay));
             let increment =
-                if congested_hosts == CongestedHosts::All { 0 } else { CONGESTED_INCREMENT };
-            self.size.min((self.size as f32 * (1.0 - decrease)) as u32 + increment).max(MIN_SIZE)
+                if congested_hosts == CongestedHosts::All { 0 } else { CONGESTED_WINDOW_INCREMENT };
+            self.size
+                .min((self.size as f32 * (1.0 - decrease)) as u32 + increment)
+                .max(MIN_WINDOW_SIZE)
         } else if now < self.slow_growth_end {
             self.size.max(used_size + used_size / 16 + 1)
         } else {
-            INITIAL_SIZE.max(2 * used_size).max(self.size * 15 / 16)
+            INITIAL_WINDOW_SIZE.max(2 * used_size).max(self.size * 15 / 16)
         };
     }
 }

@@ -1,7 +1,6 @@
 //! The requests that wait at a proxy, and the refusal of those that would wait for too long.
 
-use std::time::Duration;
-
+use cellswarm_types::flow_control::EXTRA_ORDERED_DELAY;
 use cellswarm_types::{StreamPosition, Timestamp, WorkClass};
 
 use super::stream_queue::StreamQueue;
@@ -23,8 +22,6 @@ enum RequestKind {
 }
 
 const KIND_COUNT: usize = 4;
-/// Ordered requests may wait this much longer before they count as a flood, and cause credit delays.
-const EXTRA_ORDERED_DELAY: Duration = Duration::from_millis(850);
 
 #[derive(Default)]
 pub(super) struct RequestQueues {

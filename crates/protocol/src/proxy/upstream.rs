@@ -4,6 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{
+    LATENCY_PER_BATCH_DELAY, MAX_PROXY_BATCH_DELAY, MIN_PROXY_WINDOW_SIZE, PROXY_HISTORY_DURATION,
+    PROXY_PROBE_DELAY, PROXY_REPLY_TIMEOUT, PROXY_WINDOW_DURATION,
+};
 use cellswarm_types::{CellId, ErrorCode, ReplicaId, Response, Timestamp, WorkClass};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -13,18 +17,6 @@ use crate::context::Context;
 use crate::delivery::{Delivery, DeliveryKey};
 use crate::message::{ForwardedReply, Message, ReplyStatus};
 
-/// A batch stays open for this fraction of the host's latency, so fast disks keep a low latency.
-const LATENCY_PER_BATCH_DELAY: u32 = 5;
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(15);
-/// The window holds what the host has answered in this time, which bounds the delay in its queue.
-const WINDOW_DURATION: Duration = Duration::from_millis(200);
-const MIN_WINDOW_SIZE: usize = 64;
-/// A request without a reply after this long may be lost, with no later one to reveal that.
-const REPLY_TIMEOUT: Duration = Duration::from_millis(300);
-/// A host that has answered nothing for this long gets pings.
-const PROBE_DELAY: Duration = Duration::from_millis(100);
-/// How long a request is remembered. It covers the ingress's first retransmissions.
-const HISTORY_DURATION: Duration = Duration::from_millis(600);
 const MAX_HISTORY_LENGTH: usize = 2048;
 const MAX_CACHED_REPLY_BYTES: usize = 128;
 
@@ -69,7 +61,7 @@ pub(super) struct Upstream {
     first_uncommitted_index: u64,
     /// Since when an answer has been due.
     progress_at: Timestamp,
-    /// The times of the answers within [`WINDOW_DURATION`].
+    /// The times of the answers within [`PROXY_WINDOW_DURATION`].
     answer_times: VecDeque<Timestamp>,
     mean_latency: Duration,
 }
@@ -98,7 +90,7 @@ impl Upstream {
         let request = &self.history[(index - self.get_first_index()) as usize];
         match &request.state {
             RequestState::InFlight => (index >= self.first_uncommitted_index
-                && now - request.sent_at.max(self.progress_at) < REPLY_TIMEOUT)
+                && now - request.sent_at.max(self.progress_at) < PROXY_REPLY_TIMEOUT)
                 .then_some(ReplyStatus::Pending),
             RequestState::Answered(response) => Some(ReplyStatus::Completed(Ok(response.clone()))),
             RequestState::Closed => None,
@@ -111,7 +103,7 @@ impl Upstream {
 
     pub fn has_capacity(&self) -> bool {
         self.count_queued_requests()
-            < self.answer_times.len().clamp(MIN_WINDOW_SIZE, MAX_HISTORY_LENGTH)
+            < self.answer_times.len().clamp(MIN_PROXY_WINDOW_SIZE, MAX_HISTORY_LENGTH)
     }
 
     pub fn add_request(&mut self, context: &mut Context, delivery: Delivery) {
@@ -133,7 +125,7 @@ impl Upstream {
             (self.progress_at, self.batch_due_at) = (now, now);
         } else if was_empty || full_batch.is_some() {
             self.batch_due_at =
-                now + MAX_BATCH_DELAY.min(self.mean_latency / LATENCY_PER_BATCH_DELAY);
+                now + MAX_PROXY_BATCH_DELAY.min(self.mean_latency / LATENCY_PER_BATCH_DELAY);
         }
         if let Some(batch) = full_batch {
             self.send_batch(context, batch);
@@ -218,14 +210,16 @@ impl Upstream {
     }
 
     pub fn expire_requests(&mut self, now: Timestamp) {
-        while self.answer_times.pop_front_if(|time| now - *time > WINDOW_DURATION).is_some() {}
-        if now - self.progress_at >= REPLY_TIMEOUT {
+        while self.answer_times.pop_front_if(|time| now - *time > PROXY_WINDOW_DURATION).is_some() {
+        }
+        if now - self.progress_at >= PROXY_REPLY_TIMEOUT {
             self.first_queued_index = self.batch_indexes.end;
         }
         while let Some(oldest) = self.history.front()
             && let index = self.get_first_index()
             && index < self.first_queued_index
-            && (now - oldest.sent_at > HISTORY_DURATION || self.history.len() > MAX_HISTORY_LENGTH)
+            && (now - oldest.sent_at > PROXY_HISTORY_DURATION
+                || self.history.len() > MAX_HISTORY_LENGTH)
         {
             if self.indexes_by_key.get(&oldest.key) == Some(&index) {
                 self.indexes_by_key.remove(&oldest.key);
@@ -247,7 +241,7 @@ impl Upstream {
         let indexes = std::mem::replace(&mut self.batch_indexes, end..end);
         let batch = RequestBatch { cell: self.cell, indexes, requests };
         context.send(self.host, Message::Requests(batch));
-        if context.now - self.progress_at >= PROBE_DELAY {
+        if context.now - self.progress_at >= PROXY_PROBE_DELAY {
             context.probe_peer(self.host);
         }
     }

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use cellswarm_types::flow_control::PROBE_INTERVAL;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{Ballot, RecordUpdate, ReplicaId, Timestamp, ValueId};
 
@@ -14,7 +15,6 @@ use super::{Replica, Role};
 use crate::context::Context;
 use crate::host::Host;
 use crate::message::{RegisterMessage, ReplyStatus};
-use crate::peer_monitor::PROBE_INTERVAL;
 use crate::record::{Record, VoteSet};
 use crate::transitions::{Activation, ResignationReason};
 

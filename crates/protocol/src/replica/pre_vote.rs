@@ -4,12 +4,12 @@
 
 use std::time::Duration;
 
+use cellswarm_types::flow_control::{FAILURE_TIMEOUT, PROBE_INTERVAL};
 use cellswarm_types::{Ballot, ReplicaId, Timestamp};
 
 use super::{Replica, Role};
 use crate::context::Context;
 use crate::message::RegisterMessage;
-use crate::peer_monitor::{FAILURE_TIMEOUT, PROBE_INTERVAL};
 
 /// How long a message from a proposer counts as evidence that it claims the cell.
 const HINT_LIFETIME: Duration = Duration::from_millis(80);

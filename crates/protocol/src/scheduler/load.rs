@@ -6,14 +6,9 @@
 use std::time::Duration;
 
 use cellswarm_types::Timestamp;
-
-/// A write passes four pairs of queues and a disk, and should take under 250 ms.
-pub(crate) const TARGET_DELAY: Duration = Duration::from_millis(25);
-/// The delay must exceed the target for this long. Each controller takes one step per interval.
-pub(crate) const CONTROL_INTERVAL: Duration = Duration::from_millis(25);
-/// The ingresses get this long to end a congestion, before a host refuses what they have sent.
-const BURST_TOLERANCE: Duration = Duration::from_millis(150);
-const CONGESTION_MEMORY: Duration = Duration::from_millis(400);
+use cellswarm_types::flow_control::{
+    BURST_TOLERANCE, CONGESTION_MEMORY, CONTROL_INTERVAL, TARGET_DELAY,
+};
 
 #[derive(Default)]
 pub(crate) struct LoadMonitor {

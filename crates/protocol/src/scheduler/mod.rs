@@ -15,8 +15,9 @@ mod value_loads;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::TARGET_DELAY;
 use cellswarm_types::{CellId, ClassSelector, Request, RunCost, SenderKind, Timestamp, WorkClass};
-pub(crate) use load::{CONTROL_INTERVAL, LoadMonitor, TARGET_DELAY};
+pub(crate) use load::LoadMonitor;
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
 pub(crate) use reply_memory::{ReplyDemand, ReplyMemory};
