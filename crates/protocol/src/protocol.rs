@@ -333,6 +333,7 @@ impl Protocol {
             tombstone_count: replicas.count_tombstones() as u64,
             pending_request_count: ingress.count_requests() as u64,
             held_request_count: self.node.deliveries.count_requests() as u64,
+            shared_link_delay: self.node.peers.get_shared_delay(),
             queue_delay: self.node.scheduler.load.get_delay(),
             max_replica_count: self.node.memory.max_replica_count,
             is_under_memory_pressure: self.node.memory.is_under_pressure,

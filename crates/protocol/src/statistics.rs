@@ -26,6 +26,8 @@ pub struct Statistics {
     pub resident_value_bytes: u64,
     /// The last sample of the load signal.
     pub queue_delay: Duration,
+    /// What congestion adds to the round trips of several paths.
+    pub shared_link_delay: Duration,
     /// How many small requests the ingress may have in flight.
     pub window_size: u64,
     /// True while the node refuses requests because of its load.

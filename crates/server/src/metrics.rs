@@ -140,6 +140,8 @@ fn register_cell_metrics(registry: &mut Registry, statistics: &NodeStatistics) {
     register_rows(registry, ConstCounter::new, counters);
     let queue_delay = ConstGauge::new(cells.queue_delay.as_secs_f64());
     registry.register("queue_delay_seconds", "Wait for the CPU, link or disk", queue_delay);
+    let link_delay = ConstGauge::new(cells.shared_link_delay.as_secs_f64());
+    registry.register("shared_link_delay_seconds", "Wait for a link that peers share", link_delay);
     let window_size = ConstGauge::new(cells.window_size);
     registry.register("admission_window", "Small requests that may be in flight", window_size);
     let total_time = ConstCounter::new(cells.takeover_duration_total.as_secs_f64());
@@ -172,6 +174,7 @@ fn register_network_metrics(registry: &mut Registry, statistics: &NodeStatistics
     let counters = [
         ("sent_bytes", "Bytes sent to nodes", network.sent_bytes),
         ("sent_packets", "Packets sent to nodes", network.sent_packets),
+        ("mtu_reductions", "Reductions of the MTU of a path", network.mtu_reductions),
         ("received_bytes", "Bytes received from nodes", network.received_bytes),
         ("received_packets", "Packets received from nodes", network.received_packets),
         ("invalid_packets", "Malformed or unauthenticated packets", network.invalid_packets),
