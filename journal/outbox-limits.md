@@ -69,7 +69,7 @@ machine, in alternating runs of 83e167f and f3fe2ea. The ranges overlap, so they
 - A repeating timer stores 2,560 sends for an unavailable cell, in place of 3,072. A publish gets 2,560 in place of 1,536.
 - Failed callbacks no longer refuse calls. Beyond 1 MiB they are dropped, with a report. That includes the outcomes
   that 0.5.0 held back: of 98 failed callbacks and 102 waiting sends with replies of 8 KB, 130 callbacks remained after an
-  upgrade with the broken code. So the fix must be deployed first.
+  upgrade with the broken code. [A later check](sends-check.md) exempted the callbacks of such sends.
 - A cycle that does not grow can still lose sends if timers keep adding to it from their reserves while other cells fill
   it too. A ring of four cells with four feeders did. Timers that never wait and bounded storage leave no alternative.
 - A saturated cycle moves about one quota per second, because a deferred send is repeated once a second. The slowest

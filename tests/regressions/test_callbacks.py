@@ -46,8 +46,10 @@ def test_callback_commits_beside_a_stalled_destination(swarm):
     swarm.kill_nodes(failed_nodes)
     swarm.call_method(cell, "fill", log)
     wait_until(lambda: call_doser("getCount", "runCount") == [13])
-    wait_until(lambda: call_doser("dose", {"pump": pump, "log": log, "count": 160}))
-    wait_until(lambda: call_doser("getCount", "replyCount") == [160])
+    # The timer has stored 2,560 sends, so the last callbacks exceed their limit and reserve.
+    for total in range(200, 1601, 200):
+        wait_until(lambda: call_doser("dose", {"pump": pump, "log": log, "count": 200}))
+        wait_until(lambda total=total: call_doser("getCount", "replyCount") == [total])
 
 
 STOP_SOURCE = """

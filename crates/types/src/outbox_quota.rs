@@ -6,7 +6,8 @@
 //! No run that adds sends to a cycle has as high a limit as the runs that forward them within it.
 //!
 //! Each kind of run has its own reserve, and a destination holds no more of it than remains free. So
-//! neither another kind nor another destination can take all of a run's capacity.
+//! neither another kind nor another destination can take all of a run's capacity. Nor can many stalled
+//! destinations together, except in the reserves of one-shot timers and of sends.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::{CellError, CellId, CellName, CellSend, ErrorCode};
 pub const SEND_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Every limit is a multiple of this, and each reserve has this size.
 const QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
+/// Sends to stalled destinations fill a reserve up to this, and leave the rest to the others.
+const STALLED_RESERVE_LIMIT: Usage = Usage { count: 896, byte_count: 224 << 10 };
 /// A one-shot timer with more sends to one destination has the limits of a callback.
 const MAX_ONE_SHOT_SEND_COUNT: usize = 8;
 /// So does one with more payload for all destinations.
@@ -170,7 +173,13 @@ impl OutboxUsage {
             }
             kind => kind,
         };
-        let results = self.allocate_sends(sends, kind);
+        // A `stop` must be stored for a stalled destination too, and another cell's send only waits.
+        let must_leave_reserve = |destination| {
+            !matches!(kind, RunKind::OneShotTimer | RunKind::Send | RunKind::CycleSend)
+                && is_stalled(destination)
+                && !is_mutation_active("stalled_sends_fill_reserve")
+        };
+        let results = self.allocate_sends(sends, kind, must_leave_reserve);
         let create_error = |code: ErrorCode, send: &CellSend, excess: &Excess, effect: &str| {
             let Excess { usage, limit, .. } = excess;
             let scope = if excess.is_total { "all cells" } else { send.destination.as_str() };
@@ -208,7 +217,8 @@ impl OutboxUsage {
 
     /// Returns the destinations that must complete sends before `sends` fit, in a fixed order.
     pub fn list_blockers(&self, sends: &[CellSend], kind: RunKind) -> Vec<CellId> {
-        let excesses = self.allocate_sends(sends, kind).into_iter().filter_map(Result::err);
+        let results = self.allocate_sends(sends, kind, |_| false);
+        let excesses = results.into_iter().filter_map(Result::err);
         let mut blockers: Vec<_> = excesses.map(|excess| excess.blocker).collect();
         blockers.sort_unstable();
         blockers.dedup();
@@ -220,6 +230,7 @@ impl OutboxUsage {
         &self,
         sends: &[CellSend],
         kind: RunKind,
+        must_leave_reserve: impl Fn(CellId) -> bool,
     ) -> Vec<Result<Option<RunKind>, Excess>> {
         let [destination_limit, total_limit] = kind.get_limits();
         let reserve_kind = if kind == RunKind::CycleSend { RunKind::Send } else { kind };
@@ -234,6 +245,8 @@ impl OutboxUsage {
                 let account = outbox.reserves.entry(reserve_kind).or_default();
                 let held = account.get_usage(destination).add_send(byte_count);
                 if held.add_usage(account.total).exceeds(QUOTA)
+                    || (account.total.add_send(byte_count).exceeds(STALLED_RESERVE_LIMIT)
+                        && must_leave_reserve(destination))
                     || (kind.has_backpressure() && !is_total)
                     || is_mutation_active("omit_outbox_reserves")
                 {

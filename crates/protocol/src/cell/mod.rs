@@ -119,6 +119,8 @@ enum MetadataKey {
     InboxEntry = 44,
     /// The first byte of a key of the undo log. A section and a key of that section follow.
     UndoEntry = 45,
+    /// The sequence of the first send with a callback that a release after 0.5.0 has made.
+    FirstTableCallback = 47,
     /// Present while the value only stores `unknown_cell` outcomes, so that the cell does not exist.
     Absence = 50,
 }

@@ -139,6 +139,11 @@ fn convert_to_json(bytes: &[u8]) -> String {
     }
 }
 
+/// The names sort by `sequence`.
+pub(super) fn format_callback_name(sequence: u64) -> String {
+    format!("{CALLBACK_PREFIX}{sequence:016x}")
+}
+
 /// Returns the start of the argument of each callback of a send to `destination`.
 pub(super) fn format_callback_prefix(destination: &CellName) -> String {
     format!(r#"{{"destination":{},"#, json!(destination))
@@ -182,6 +187,9 @@ impl Transaction<'_> {
             needs_reply: on_reply.is_some(),
             has_client_id: false,
         };
+        if on_reply.is_some() || on_error.is_some() {
+            self.start_callback_table(self.get_next_send_sequence());
+        }
         let send = StoredSend { content, on_reply, on_error };
         match admission {
             SendAdmission::Stored { reserve: None } => {
@@ -216,7 +224,7 @@ impl Transaction<'_> {
         let Some(entry) = get_outbox_entry(self.value, key) else { return true };
         if let Some(send) = entry.content.into_send() {
             if send.select_callback(result).is_some()
-                && !self.has_callback_capacity(&entry.destination)
+                && !self.has_callback_capacity(key.sequence, &entry.destination)
             {
                 return false;
             }
@@ -251,9 +259,12 @@ impl Transaction<'_> {
         }
         if let Some(method) = send.select_callback(result) {
             let argument = format_callback_argument(destination, &send.content, result);
-            let name = format!("{CALLBACK_PREFIX}{sequence:016x}");
-            self.reserve_callback_capacity(argument.as_bytes());
-            self.schedule_callback(&name, method.clone(), argument.into());
+            self.reserve_callback_capacity(sequence, argument.as_bytes());
+            self.schedule_callback(
+                &format_callback_name(sequence),
+                method.clone(),
+                argument.into(),
+            );
         }
         if let Err(error @ CellError { code, message, .. }) = result {
             let method = &send.content.method;

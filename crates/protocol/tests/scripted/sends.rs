@@ -674,7 +674,30 @@ fn burst_of_failed_callbacks_blocks_no_send_and_drops_the_oldest_with_a_report()
     assert!(events.any(|event| event.unwrap().name == "callback_dropped"));
 }
 
-/// Release 0.5.0 stored up to 1,344 KiB of callbacks, in the same encoding.
+#[test]
+#[should_panic(expected = "known issue: an onError was dropped before its first run")]
+fn known_issue_refused_sends_displace_callbacks_that_have_not_failed() {
+    let cluster = &mut create_cluster_with_stalled_sink();
+    let send = CellSend { on_error: Some("get".into()), ..create_send("get", "") };
+    let (sends, schedule) =
+        (codec::encode(&vec![send; 256]), TimerSchedule::Delay { delay_ms: 500 });
+    let setting = TimerSetting::new("send", sends.into(), schedule);
+    let setting = Some(TimerSetting { retries_always: true, ..setting });
+    for index in 0..10 {
+        cluster.call(0, "set_timer", codec::encode(&(format!("poll{index}"), &setting))).unwrap();
+    }
+    // The pause makes all timers due at once.
+    for (is_running, duration_ms) in [(false, 600), (true, 1000)] {
+        cluster.nodes.iter_mut().for_each(|node| node.is_running = is_running);
+        cluster.run_for(duration_ms);
+    }
+    let errors = inspect_cell(cluster, CELL).errors;
+    assert!(
+        errors.iter().all(|error| !error.message.contains("was dropped")),
+        "known issue: an onError was dropped before its first run"
+    );
+}
+
 #[test]
 fn callback_table_above_its_limit_keeps_its_size() {
     let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
@@ -690,21 +713,36 @@ fn callback_table_above_its_limit_keeps_its_size() {
     assert_eq!(inspect_cell(cluster, CELL).timers.len(), 200);
 }
 
+/// Requests 200 large replies from `cell_count` cells. Each callback sends to [`SINK`], which is slow.
+fn assert_no_waiting_callback_is_dropped(cell_count: usize) {
+    let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+    let slow_sends = codec::encode(&vec![create_send("defer", ""); 256]);
+    for _ in 0..14 {
+        cluster.call(0, "send_later", &slow_sends).unwrap();
+        cluster.run_for(20);
+    }
+    let requests = Vec::from_iter((0..200).map(|index| {
+        let cell = format!("test/bed{}", index % cell_count).parse().unwrap();
+        CellSend { on_reply: Some("resend".into()), ..CellSend::new(cell, "get_curve", "".into()) }
+    }));
+    commit_sends(cluster, &requests);
+    drain_outbox_slowly(cluster, 10);
+    let CellDescription { timers, errors, .. } = inspect_cell(cluster, CELL);
+    assert!(!timers.is_empty(), "no callback waits");
+    assert!(errors.iter().all(|error| error.source != ErrorSource::Send), "{errors:?}");
+}
+
 #[test]
 fn callbacks_that_wait_for_a_slow_destination_are_not_dropped() {
     assert_only_mutation_fails("ignore_waiting_callbacks", || {
-        let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
-        let slow_sends = codec::encode(&vec![create_send("defer", ""); 256]);
-        for _ in 0..14 {
-            cluster.call(0, "send_later", &slow_sends).unwrap();
-            cluster.run_for(20);
-        }
-        let request = CellSend::new(OTHER_CELL.parse().unwrap(), "get_curve", Bytes::new());
-        commit_sends(cluster, &vec![CellSend { on_reply: Some("resend".into()), ..request }; 200]);
-        drain_outbox_slowly(cluster, 10);
-        let CellDescription { timers, errors, .. } = inspect_cell(cluster, CELL);
-        assert!(!timers.is_empty(), "no callback waits");
-        assert!(errors.iter().all(|error| error.source != ErrorSource::Send), "{errors:?}");
+        assert_no_waiting_callback_is_dropped(1)
+    });
+}
+
+#[test]
+fn waiting_callbacks_of_many_destinations_are_not_dropped() {
+    assert_only_mutation_fails("ignore_waiting_callbacks", || {
+        assert_no_waiting_callback_is_dropped(200)
     });
 }
 
@@ -911,6 +949,30 @@ fn stalled_destinations_that_fill_the_outbox_block_no_other_destination() {
     }
     cluster.run_for(500);
     assert_eq!(read_text(cluster, SINK), "xx");
+}
+
+#[test]
+fn stalled_destinations_leave_a_part_of_the_reserve_to_other_destinations() {
+    assert_only_mutation_fails("stalled_sends_fill_reserve", || {
+        let cluster = &mut create_cluster_with_inbox(Settings::DEFAULT_MAX_INBOX_BYTES);
+        let sends = Vec::from_iter((0..16).map(|index| {
+            CellSend::new(format!("test/log{index}").parse().unwrap(), "defer", "".into())
+        }));
+        commit_sends(cluster, &sends);
+        // An outbox is scanned for stalled destinations once it is large.
+        (0..2).for_each(|_| commit_sends(cluster, &vec![sends[0].clone(); 256]));
+        cluster.run_for(6000);
+        for send in sends {
+            for send_count in (0..=8).rev().map(|exponent| 1 << exponent) {
+                let payload = codec::encode(&vec![send.clone(); send_count]);
+                while cluster.call(0, "send", payload.clone()).is_ok() {}
+            }
+        }
+        assert!(count_pending_sends(cluster) >= 4096);
+        commit_sends(cluster, &vec![create_send("append", "x"); 64]);
+        cluster.run_for(1000);
+        assert_eq!(read_text(cluster, SINK).len(), 64);
+    });
 }
 
 #[test]

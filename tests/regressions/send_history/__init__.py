@@ -1,0 +1,1 @@
+"""Records calls, publishes, timers, sends and callbacks under faults, and checks their effects."""
