@@ -62,6 +62,7 @@ The dose that a deleted cell lost without a gap had no known cause. Reading the 
 | `test_a_value_that_waits_for_a_command_delays_no_other_cell` | A dose before the outage gives the wildcard its packet IDs. |
 | `test_a_cancellation_at_a_minority_is_reported_before_its_value` | A report precedes the cursor's commit, so a later connection does not repeat it. The test finds it in the failed node's log. |
 | `test_delivers_the_queued_commands_of_an_older_session_once` | Stricter: five stages of an exchange, two releases, and a second resumption. |
+| `test_runs_a_qos_2_resend_on_the_replaced_route_of_its_original`, `test_recognizes_a_qos_2_resend_after_its_route_is_replaced` | [A resend takes the routes of its original](bugs/replaced-route-repeats-qos2-publish.md): it runs in the previous cell, and is no `already_applied`. The unit tests of the pairing went with it. |
 | The four scripted tests of command floors and delivery logs | Replaced with `scripted/consumers.rs`. |
 | The known-issue tests of the fixed bugs | Ordinary tests. The double failure now expects the value to wait, and the unrecorded UNSUBSCRIBE the dose before its stop. |
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, except for several routes that nothing tells apart. [An earlier fix](rerouted-resend-loses-second-route.md) of this regression was incomplete.
+Fixed. [An earlier fix](rerouted-resend-loses-second-route.md) of this regression was incomplete.
 
 ## Found by
 
@@ -19,6 +19,8 @@ The call of the removed route was paired with all new routes, even one that alre
 
 ## Fix
 
+The pairing below was the first fix. [A receipt now stores its routes](replaced-route-repeats-qos2-publish.md#fix), which needs no pairing.
+
 Calls are paired by the route's name, then by the cell, then by the method and field, and last with whatever remains. A pair leaves the
 later rounds, unless a criterion matched more calls on one side. The receipt stores each pair, so a later resend cannot pair a call differently.
 
@@ -32,5 +34,5 @@ About two bytes of a receipt for each pair. If a renamed route moves to the cell
 
 ## Test
 
-`test_runs_a_qos_2_resend_on_a_changed_route_beside_a_removed_one` and `test_known_issue_completes_a_qos_2_resend_on_indistinguishable_routes` in
-`tests/regressions/test_mqtt_publish_faults.py`, and `pairs_each_replaced_call_with_its_own_substitutes` in `crates/mqtt/src/inbound/call_list.rs`.
+`test_runs_a_qos_2_resend_on_a_changed_route_beside_a_removed_one` and `test_completes_a_qos_2_resend_whose_routes_have_all_changed` in
+`tests/regressions/test_mqtt_publish_faults.py`.

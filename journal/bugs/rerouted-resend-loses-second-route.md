@@ -28,4 +28,5 @@ Up to 10 more bytes for each call of a receipt.
 
 ## Test
 
-`pairs_each_replaced_call_with_its_own_substitutes` in `crates/mqtt/src/inbound/call_list.rs`.
+`test_completes_a_qos_2_resend_whose_routes_have_all_changed` in `tests/regressions/test_mqtt_publish_faults.py`. The pairing is gone, because a
+receipt now stores its routes.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, unless 6,144 other wills or QoS 2 sessions reach the cell before the will is settled.
+Fixed.
 
 ## Found by
 
@@ -22,13 +22,15 @@ did not refuse the repetition, which carries the current time.
 
 A will also has the message ID of a session, which no idle timeout evicts.
 
-The time of the disconnection in place of the current one was rejected. After a node failure only the start of the connection is known, so the horizon
-would refuse most wills that had never run.
+That ID carries the time at which the will became due, by the disconnection time in its record, so a cell that has evicted the session too
+refuses the repetition. After a node failure, the sweep that finds the record stores its own time there.
 
 ## Cost
 
 A cell keeps one more sender for each client whose will it has run, within the limit of 8,192 sessions. Devices that choose a random client ID
 for each connection can fill that limit, which takes about 0.5 MiB.
+
+A will that has never run is refused, with a report, if 6,144 sessions reach its cell while its record is unavailable.
 
 ## Test
 

@@ -143,7 +143,8 @@ def test_recognizes_a_qos_2_resend_after_its_route_is_replaced(swarm, connect_ra
         swarm.run_command("route remove", route["name"])
         assert [swarm.list_records(cell) for cell in [name, f"{name}-new"]] == [[5], []]
         route[change] = replacement[change]
-    wait_until(lambda: swarm.count_drops(name) == {"already_applied": 2})
+    expected_drops = {"duplicate": 2} if change == "name" else {}
+    wait_until(lambda: swarm.count_drops(name) == expected_drops)
 
 
 @pytest.mark.parametrize("count", [1, 600])

@@ -134,17 +134,24 @@ def test_holds_an_unrouted_publish_during_a_restore(swarm, connect_raw):
     assert swarm.list_records("a") == [7]
 
 
-def test_recognizes_a_qos_2_resend_by_a_receipt_of_the_previous_release(start_swarm, monkeypatch):
+@pytest.mark.parametrize(
+    ("variable", "next_name"),
+    [("CELLSWARM_PREVIOUS_BINARY", "a"), *(("CELLSWARM_0_5_0_BINARY", name) for name in "ab")],
+)
+def test_recognizes_a_qos_2_resend_by_a_receipt_of_an_older_release(
+    start_swarm, monkeypatch, variable, next_name
+):
     def publish_reading(is_duplicate):
         client = RawClient(swarm.get_port(0))
         client.open_session(swarm.token, "sensor")
-        client.send_publish("a/sensor/ph/state", 7, qos=2, is_duplicate=is_duplicate)
+        client.send_publish("dose", 7, qos=2, is_duplicate=is_duplicate)
         client.expect_acknowledgement(PUBREC)
         client.close_socket()
 
     for module in [dev_cluster, support]:
-        monkeypatch.setattr(module, "BINARY", os.environ["CELLSWARM_PREVIOUS_BINARY"])
+        monkeypatch.setattr(module, "BINARY", os.environ[variable])
     swarm = start_swarm()
+    replace_route(swarm, "a")
     publish_reading(is_duplicate=False)
     swarm.kill_nodes(swarm.nodes)
     monkeypatch.undo()
@@ -153,8 +160,9 @@ def test_recognizes_a_qos_2_resend_by_a_receipt_of_the_previous_release(start_sw
     swarm.restart_nodes(swarm.nodes)
     path = "/v1/cells/recorder/a/list"
     wait_until(lambda: swarm.send_request("POST", path, node=swarm.nodes[0])[0] == 200)
+    replace_route(swarm, next_name)
     publish_reading(is_duplicate=True)
-    assert swarm.send_request("POST", path, node=swarm.nodes[0]) == (200, [7])
+    assert [swarm.list_records(name) for name in "ab"] == [[7], []]
 
 
 def test_repeats_a_publish_while_the_outbox_of_its_cell_is_full(swarm, connect_raw):
@@ -319,13 +327,11 @@ def resend_publish(client):
     client.expect_acknowledgement(PUBREC)
 
 
-def test_runs_a_qos_2_resend_on_a_replaced_route_if_its_original_has_not_run(
-    swarm, partial_publish
-):
+def test_runs_a_qos_2_resend_on_the_replaced_route_of_its_original(swarm, partial_publish):
     client, dose_name, log_name = partial_publish
     replace_route(swarm, "new")
     resend_publish(client)
-    assert [swarm.list_records(name) for name in [dose_name, "new", log_name]] == [[], [7], [7]]
+    assert [swarm.list_records(name) for name in [dose_name, "new", log_name]] == [[7], [], [7]]
 
 
 def test_runs_a_qos_2_resend_on_a_changed_route_beside_a_removed_one(swarm, partial_publish):
@@ -337,24 +343,58 @@ def test_runs_a_qos_2_resend_on_a_changed_route_beside_a_removed_one(swarm, part
     assert [swarm.list_records(name) for name in [dose_name, log_name]] == [[7], [7]]
 
 
-@known_issue("nothing pairs two routes that change their names and cells at once")
-def test_known_issue_completes_a_qos_2_resend_on_indistinguishable_routes(swarm, partial_publish):
+def test_completes_a_qos_2_resend_whose_routes_have_all_changed(swarm, partial_publish):
     client, dose_name, log_name = partial_publish
     for route, name in [("dose", "first"), ("log", "second")]:
         swarm.run_command("route remove", route)
         replace_route(swarm, name, name)
     resend_publish(client)
-    assert [swarm.list_records(name) for name in [log_name, "second"]] == [[7], []]
-    records = swarm.list_records(dose_name) + swarm.list_records("first")
-    assert records in ([], [7])
-    check_known_issue(records == [7], "the call that had not run was skipped")
+    names = [dose_name, log_name, "first", "second"]
+    assert [swarm.list_records(name) for name in names] == [[7], [7], [], []]
+
+
+def test_completes_a_qos_2_resend_whose_routes_were_removed(swarm, partial_publish):
+    client, dose_name, log_name = partial_publish
+    for route in ["dose", "log"]:
+        swarm.run_command("route remove", route)
+    resend_publish(client)
+    assert [swarm.list_records(name) for name in [dose_name, log_name]] == [[7], [7]]
+
+
+def test_runs_a_qos_2_resend_once_on_a_route_that_it_has_gained(swarm, connect_raw):
+    for route, name in [("dose", "a"), ("log", "b"), ("log", "c")]:
+        replace_route(swarm, name, route)
+        resend_publish(connect_raw("sensor", -1))
+    assert [swarm.list_records(name) for name in "abc"] == [[7], [7], []]
+
+
+def test_runs_a_qos_2_resend_that_precedes_its_record_on_the_route_of_its_original(
+    swarm, connect_raw
+):
+    client_ids = [f"sensor-{index}" for index in range(16)]
+    replace_route(swarm, "a")
+    for client_id in client_ids:
+        resend_publish(connect_raw(client_id, -1))
+    replace_route(swarm, "b")
+    # Some of the records have no majority without these nodes.
+    with support.pause_nodes(swarm.nodes[2:5]):
+        with ThreadPoolExecutor(len(client_ids)) as executor:
+            clients = list(executor.map(lambda client_id: connect_raw(client_id, -1), client_ids))
+        for client in clients:
+            client.send_publish("dose", 7, qos=2, is_duplicate=True)
+            client.send_publish("dose", 8, qos=2, packet_id=2)
+    for client in clients:
+        assert sorted(client.receive_packet() for _ in range(2)) == [
+            (PUBREC, bytes([0, packet_id])) for packet_id in [1, 2]
+        ]
+    assert [swarm.list_records(name) for name in "ab"] == [[7] * 16, [8] * 16]
 
 
 def test_runs_a_qos_2_resend_on_a_route_that_has_changed_back(swarm, connect_raw):
     with pause_majority(swarm, includes_catalog=False) as (unavailable_name, healthy_name):
         client_id, client = connect_with_available_record(connect_raw, healthy_name)
         fill_call_window(client, unavailable_name, healthy_name)
-        # The second connection ends while its fence of the original call waits for the cell.
+        # The second connection ends while the call of the original route waits for the cell.
         for index, name in enumerate([unavailable_name, "new"]):
             replace_route(swarm, name)
             client.send_publish("dose", 7, qos=2, is_duplicate=index > 0)
@@ -394,7 +434,10 @@ def test_runs_a_will_in_each_cell_that_is_available(swarm, connect_raw):
     assert [swarm.list_records(name) for name in names] == [[7], [7]]
 
 
-def test_runs_a_will_once_in_a_cell_that_has_evicted_its_connection(swarm, connect_raw, outage):
+@pytest.mark.parametrize("evicts_session", [False, True])
+def test_runs_a_will_once_in_a_cell_that_has_evicted_its_connection(
+    swarm, connect_raw, outage, evicts_session
+):
     def add_connection(_):
         client = RawClient(swarm.get_port(-1))
         client.open_session(swarm.token, "", is_clean=True)
@@ -402,16 +445,29 @@ def test_runs_a_will_once_in_a_cell_that_has_evicted_its_connection(swarm, conne
         client.expect_acknowledgement(PUBACK)
         client.close_socket()
 
+    def add_sessions(index):
+        """Returns the number of new senders: one for each route, if the record has a majority."""
+        client = connect_raw(f"device-{index}", -1)
+        client.send_publish("many", "[]", qos=2)
+        return route_count * len(select.select([client.socket], [], [], 3)[0])
+
     nodes, unavailable_name, healthy_name = outage
     replace_route(swarm, unavailable_name)
     replace_route(swarm, healthy_name, "log")
+    route_count = 128 if evicts_session else 0
+    for index in range(route_count):
+        options = f"--topic many --cell recorder/{healthy_name} --method emit"
+        swarm.run_command(f"route add many-{index} {options}")
     client = connect_raw("sensor", -1, is_clean=True, will=("dose", "7"))
     swarm.kill_nodes(nodes)
     client.close_socket()
     wait_until(lambda: swarm.list_records(healthy_name))
-    # A cell evicts a connection after 8,192 later ones, or after 10 idle minutes.
+    # A cell evicts a connection or a session after 8,192 later ones.
     with ThreadPoolExecutor(32) as executor:
         list(executor.map(add_connection, range(8192)))
+        sender_count, indexes = 0, itertools.count()
+        while evicts_session and sender_count <= 8192:
+            sender_count += sum(executor.map(add_sessions, itertools.islice(indexes, 32)))
     swarm.kill_nodes(swarm.nodes)
     swarm.restart_nodes(swarm.nodes)
     path = f"/v1/cells/recorder/{unavailable_name}/list"

@@ -59,6 +59,10 @@ impl RouteTable {
         }
     }
 
+    pub fn from_routes(revision: u64, routes: Vec<CompiledRoute>) -> Self {
+        Self { revision, routes, removed_routes: Vec::new(), conflict: OnceLock::new() }
+    }
+
     pub fn get_conflict(&self) -> Option<&RouteConflict> {
         self.conflict.get_or_init(|| find_conflict(&self.routes, |_| true)).as_ref()
     }

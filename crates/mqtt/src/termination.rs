@@ -189,7 +189,7 @@ impl Termination {
         let run_will = async |will: &Will, owner| {
             let (client_key, epoch) = (session.client_key, self.epoch);
             let connection = EndedConnection { client_key, epoch, owner, end_time };
-            will.run_calls(&session.server, &connection, session.server.get_swarm_time()).await
+            will.run_calls(&session.server, &connection).await
         };
         let delay_seconds =
             self.will.as_ref().map_or(0, |will| will.delay_seconds.min(self.expiry_seconds));

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_control::Deadline;
 use cellswarm_types::{
-    CellError, CellId, ErrorCode, MessageId, Operation, Request, SenderId, SenderKind, SwarmTime,
+    CellError, CellId, ClockReading, ErrorCode, MessageId, Operation, Request, SenderId, SenderKind,
 };
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -89,16 +89,20 @@ impl EndedConnection {
     }
 
     /// A cell evicts an idle connection after 10 minutes, so the request also gets the ID of a session.
-    /// Its sender differs from that of the receipts, whose floor it must not raise.
+    /// Its sender differs from that of the receipts, whose floor it must not raise. That ID has the time
+    /// at which the will became due, so a cell that has evicted the session too refuses a repetition.
     fn build_request(
         &self,
         mut call: ResolvedCall,
         sequence: u64,
-        issue_time: SwarmTime,
+        clock: &ClockReading,
     ) -> Request {
+        let issue_time = clock.swarm_time;
+        let overdue_ms = self.owner.and_then(|owner| owner.get_will_overdue_ms(clock));
+        let due_time = issue_time.saturating_sub(overdue_ms.unwrap_or(0));
         let sender = SenderId(xxh3_64_with_seed(&self.client_key.0, !call.route_hash.by_effect));
         call.request.original_id.get_or_insert(Box::new(MessageId {
-            kind: SenderKind::Session { issued_at_s: convert_to_seconds(issue_time) },
+            kind: SenderKind::Session { issued_at_s: convert_to_seconds(due_time) },
             retry_window: Some(0),
             ..MessageId::new(sender, self.epoch.get_will_sequences().start)
         }));
@@ -182,7 +186,6 @@ impl Will {
         &self,
         server: &MqttServer,
         connection: &EndedConnection,
-        issue_time: SwarmTime,
     ) -> Result<(), CellError> {
         if connection.is_will_discarded(server) {
             return Ok(());
@@ -203,21 +206,22 @@ impl Will {
         };
         let publish = self.to_publish();
         let resolve_will = || {
-            let resolution = resolve_publish(server, &credential, &publish, &[]);
+            let resolution = resolve_publish(server, &credential, &publish, None, &[]);
             Deadline::after(OPERATION_TIMEOUT).run("resolving a will", resolution)
         };
-        let (mut calls, mut result) = (resolve_will().await?, Ok(()));
+        let ((mut routes, mut calls), mut result) = (resolve_will().await?, Ok(()));
         if calls.iter().all(Result::is_err) || has_catalog_miss(&calls) {
             let confirmation =
                 deadline.run("confirming the routes of a will", server.confirm_routes());
             result = confirmation.await.map(drop);
-            calls = resolve_will().await?;
+            (routes, calls) = resolve_will().await?;
         }
-        let (key, routes) = ((connection.client_key, connection.epoch), server.get_routes());
+        let (key, clock) =
+            ((connection.client_key, connection.epoch), server.control.node().read_clock());
         let mut requests = BTreeMap::<CellId, Vec<Request>>::new();
         let mut drop_reasons = Vec::new();
         for (call, sequence) in calls.into_iter().zip(connection.epoch.get_will_sequences()) {
-            match call.map(|call| connection.build_request(call, sequence, issue_time)) {
+            match call.map(|call| connection.build_request(call, sequence, &clock)) {
                 Ok(request) => requests.entry(request.cell.id()).or_default().push(request),
                 Err(reason) => drop_reasons.push(reason),
             }

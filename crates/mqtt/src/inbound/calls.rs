@@ -14,14 +14,15 @@ use std::time::Duration;
 
 use cellswarm_control::Deadline;
 use cellswarm_node::TaggedResult;
-use cellswarm_types::{CellError, CellId, CellResult, ErrorCode, MessageId, SenderKind, SwarmTime};
+use cellswarm_types::{
+    CellError, CellId, CellName, CellResult, ErrorCode, MessageId, SenderKind, SwarmTime,
+};
 use rmqtt_codec::v5::{DisconnectReasonCode, PublishAckReason};
 use smallvec::SmallVec;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use super::MAX_BLOCKING_TIME;
-use super::call_list::{CallIdentity, CallPlan, fence_call, is_fenced};
 use super::resolution::{CallPosition, ResolvedCall, RouteHash};
 use super::window::CallWindow;
 use crate::drops::DropReason;
@@ -46,8 +47,6 @@ pub enum CallState {
     Ready(Revision),
     /// Its next result is that of a probe.
     Probing,
-    /// Its next result is that of the fence of the last of its `replaced_calls`.
-    Fencing,
     InFlight,
     Delayed(Instant),
 }
@@ -74,20 +73,6 @@ struct PendingCall {
     /// When the last attempt started.
     submit_time: Instant,
     probe_state: ProbeState,
-    /// The calls of an earlier connection that must be fenced before this one is submitted.
-    replaced_calls: Vec<CallIdentity>,
-}
-
-impl PendingCall {
-    /// Returns `None` for a call that is read-only, or that no other connection can repeat.
-    fn get_identity(&self) -> Option<CallIdentity> {
-        let message_id = self.ordered_cell.and(self.call.request.original_id.as_deref())?;
-        Some(CallIdentity {
-            cell: self.call.request.cell.clone(),
-            message_id: *message_id,
-            route_name_hash: self.call.route_hash.by_name,
-        })
-    }
 }
 
 #[derive(Default)]
@@ -179,43 +164,26 @@ impl CallQueue {
             was_submitted: false,
             submit_time: start_time,
             probe_state: ProbeState::Absent,
-            replaced_calls: Vec::new(),
         });
         Ok(())
     }
 
-    /// Returns the identities of the calls in `sequences`. `build_id` maps a route hash to an ID.
-    pub fn assign_message_ids(
-        &mut self,
-        sequences: &std::ops::Range<u64>,
-        build_id: impl Fn(RouteHash) -> MessageId,
-    ) -> Vec<CallIdentity> {
-        let assign_id = |pending: &mut PendingCall| {
-            let ResolvedCall { request, route_hash } = &mut pending.call;
-            request.original_id.get_or_insert_with(|| build_id(*route_hash).into());
-            pending.get_identity()
-        };
-        let calls = self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence));
-        calls.filter_map(assign_id).collect()
-    }
-
-    /// Lets the calls in `sequences` start at `revision`. `plans` has one element for each identity from
-    /// [`Self::assign_message_ids`].
+    /// Lets the calls in `sequences` start at `revision`. `build_id` maps a route hash to a message ID.
+    /// Returns the sequence, the cell and the ID of each call that is not read-only.
     pub fn release_calls(
         &mut self,
         sequences: &std::ops::Range<u64>,
         revision: Revision,
-        plans: Option<Vec<CallPlan>>,
-    ) {
-        let mut plans = plans.into_iter().flatten();
-        for pending in self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence))
-        {
+        build_id: impl Fn(RouteHash) -> MessageId,
+    ) -> Vec<(u64, CellName, MessageId)> {
+        let release_call = |pending: &mut PendingCall| {
             pending.state = CallState::Ready(revision);
-            if let Some(plan) = pending.get_identity().and_then(|_| plans.next()) {
-                pending.call.request.original_id = Some(plan.message_id.into());
-                pending.replaced_calls = plan.replaced_calls;
-            }
-        }
+            let ResolvedCall { request, route_hash } = &mut pending.call;
+            let id = **request.original_id.get_or_insert_with(|| build_id(*route_hash).into());
+            pending.ordered_cell.map(|_| (pending.sequence, request.cell.clone(), id))
+        };
+        let calls = self.calls.iter_mut().filter(|pending| sequences.contains(&pending.sequence));
+        calls.filter_map(release_call).collect()
     }
 
     /// Submits the calls that may start, and returns the time of the next retry.
@@ -284,12 +252,6 @@ impl CallQueue {
         {
             return self.start_probe(session, index);
         }
-        if let Some(replaced) = self.calls[index].replaced_calls.last().cloned() {
-            // A withdrawal could leave the publish with only the fenced call.
-            (self.calls[index].state, self.calls[index].was_submitted) = (CallState::Fencing, true);
-            let node = session.server.control.node().clone();
-            return self.spawn_request(sequence, async move { fence_call(&node, replaced).await });
-        }
         let request = call.build_request(session.client_key, position);
         let (results, _) = self.results.get_or_insert_with(unbounded_channel);
         session.server.control.node().submit_tagged_waiting(
@@ -309,22 +271,12 @@ impl CallQueue {
         pending.state = CallState::Probing;
         let (sequence, cell) = (pending.sequence, pending.call.request.cell.clone());
         let server = session.server.clone();
-        self.spawn_request(sequence, async move {
-            server.confirm_catalog_at_cell(cell, Deadline::after(CALL_TIMEOUT)).await
-        });
-    }
-
-    /// Makes the result of `request` the next result of the call `sequence`.
-    fn spawn_request(
-        &mut self,
-        sequence: u64,
-        request: impl Future<Output = CellResult> + Send + 'static,
-    ) {
         let results = self.results.get_or_insert_with(unbounded_channel).0.clone();
         tokio::spawn(async move {
+            let probe = server.confirm_catalog_at_cell(cell, Deadline::after(CALL_TIMEOUT));
             tokio::select! {
                 () = results.closed() => {}
-                result = request => drop(results.send((sequence, result))),
+                result = probe => drop(results.send((sequence, result))),
             }
         });
     }
@@ -370,9 +322,6 @@ impl CallQueue {
                 (pending.state, pending.retry_count) = (CallState::Ready(Revision::default()), 0);
                 Ok(Outcomes::new())
             }
-            result if self.calls[index].state == CallState::Fencing => {
-                Ok(self.handle_fence_result(index, result, now))
-            }
             Err(CellError {
                 code: ErrorCode::SequenceExpired | ErrorCode::SequenceReused,
                 sequence: Some(details),
@@ -389,16 +338,6 @@ impl CallQueue {
             result => Ok([(sequence, self.complete_call(index, result, now))].into()),
         }
         .into()
-    }
-
-    fn handle_fence_result(&mut self, index: usize, result: CellResult, now: Instant) -> Outcomes {
-        let pending = &mut self.calls[index];
-        if !is_fenced(&result) {
-            return [(pending.sequence, self.complete_call(index, result, now))].into();
-        }
-        pending.replaced_calls.pop();
-        (pending.state, pending.retry_count) = (CallState::Ready(Revision::default()), 0);
-        Outcomes::new()
     }
 
     fn handle_transient_error(&mut self, index: usize, error: CellError, now: Instant) -> Outcomes {
@@ -468,11 +407,8 @@ impl CallQueue {
                 })
             }
             Ok(_) => Ok(()),
-            // A receipt's ID belongs to one publish, so only a route can have changed the operation.
-            Err(error)
-                if error.code == ErrorCode::SequenceReused
-                    && (!has_device_id || pending.state == CallState::Fencing) =>
-            {
+            // A receipt's ID belongs to one publish, so only the catalog can have changed the operation.
+            Err(error) if error.code == ErrorCode::SequenceReused && !has_device_id => {
                 let message = "the original of this resend was handled before its route changed";
                 Err(ErrorCode::AlreadyApplied.with_message(message).into())
             }

@@ -8,9 +8,9 @@
 //!
 //! A publish that calls nothing is acknowledged only after a quorum read has confirmed the catalog.
 
-mod call_list;
 mod call_order;
 mod calls;
+mod pinned_routes;
 mod read_ahead;
 mod receipts;
 mod resends;
@@ -72,7 +72,7 @@ const MAX_BLOCKING_TIME: Duration = Duration::from_secs(1);
 /// How long a stalled publish whose calls have ended waits for the confirmation of its routes.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-type Resolution = (Box<Publish>, Progress, RouteResults<ResolvedCall>);
+type Resolution = (Box<Publish>, Progress, Arc<RouteTable>, RouteResults<ResolvedCall>);
 
 /// What a publish keeps if a change of the routes makes it resolve again.
 #[derive(Default)]
@@ -80,6 +80,8 @@ struct Progress {
     /// Numbers the publishes of a connection.
     arrival_index: u64,
     expiry: Option<Box<Expiry>>,
+    /// The routes of the original of a QoS 2 resend, if they are no longer current.
+    pinned_routes: Option<Arc<RouteTable>>,
     /// The hashes of the names of the routes that have a call.
     called_routes: SmallVec<[u64; 1]>,
     /// The cells that those calls may change.
@@ -154,11 +156,16 @@ impl PendingPublish {
         if call_count == 0 || calls.count_unsubmitted_calls(&self.sequences) < call_count {
             return false;
         }
+        self.discard_calls(calls);
+        true
+    }
+
+    /// None of its calls may have been submitted.
+    fn discard_calls(&mut self, calls: &mut CallQueue) {
         calls.remove_calls(&self.sequences);
         self.progress.called_routes.clear();
         self.progress.called_cells.clear();
         (self.open_call_count, self.progress.drop_reason) = (0, None);
-        true
     }
 
     /// Returns false if it was outdated already.
@@ -350,7 +357,7 @@ impl PublishQueue {
         ReceivedPublish { publish, header, expiry }: ReceivedPublish,
     ) -> Result<(), CloseReason> {
         self.arrival_count += 1;
-        let progress =
+        let mut progress =
             Progress { arrival_index: self.arrival_count, expiry, ..Progress::default() };
         if self.is_answered_resend(&publish) {
             // A second answer could acknowledge a new publish that reuses the packet ID.
@@ -377,12 +384,21 @@ impl PublishQueue {
                 "the packet is {} bytes, above the limit of {MAX_PACKET_BYTES}",
                 header.packet_bytes
             ));
-            let reason = match link.session.server.get_routes().match_topic(&publish.topic).next() {
+            let routes = link.session.server.get_routes();
+            let reason = match routes.match_topic(&publish.topic).next() {
                 Some(_) => error.into(),
                 None => DropReason::new("unrouted", "no route matches the topic"),
             };
-            self.add_calls(link, publish, progress, [Err(reason)].into(), true);
+            self.add_calls(link, (publish, progress, routes, [Err(reason)].into()), true);
         } else {
+            if publish.qos == QoS::ExactlyOnce
+                && (publish.dup || self.is_session_present)
+                && let Some(receipt) = self.receipts.find_receipt(&publish)
+            {
+                let routes = link.session.server.get_routes();
+                progress.pinned_routes =
+                    receipt.routes.build_replacement(&routes, &publish.topic).map(Arc::new);
+            }
             self.start_resolution(link, publish, progress);
         }
         Ok(())
@@ -392,9 +408,16 @@ impl PublishQueue {
         let session = Arc::clone(&link.session);
         self.resolution = Some(Box::pin(async move {
             let Session { server, credential, .. } = &*session;
-            let calls =
-                resolve_publish(server, credential, &publish, &progress.called_routes).await;
-            (publish, progress, calls)
+            let Progress { pinned_routes, called_routes, .. } = &progress;
+            let (routes, calls) = resolve_publish(
+                server,
+                credential,
+                &publish,
+                pinned_routes.as_ref(),
+                called_routes,
+            )
+            .await;
+            (publish, progress, routes, calls)
         }));
     }
 
@@ -428,12 +451,12 @@ impl PublishQueue {
 
     /// Queues the calls of the newest publish, if they are known now.
     pub fn poll_resolution(&mut self, context: &mut Context, link: &mut Link) {
-        if let Some(Poll::Ready((publish, progress, calls))) =
+        if let Some(Poll::Ready(resolution)) =
             self.resolution.as_mut().map(|resolution| resolution.poll_unpin(context))
         {
             (self.resolution, self.incoming_bytes) = (None, 0);
-            let is_final = is_empty_retained(&publish);
-            self.add_calls(link, publish, progress, calls, is_final);
+            let is_final = is_empty_retained(&resolution.0);
+            self.add_calls(link, resolution, is_final);
         }
     }
 
@@ -525,9 +548,10 @@ impl PublishQueue {
     fn withdraw_later_publishes(&mut self, session: &Session, arrival_index: u64) {
         let routes = session.server.get_routes();
         for pending in &mut self.pending {
+            let routes = pending.progress.pinned_routes.as_ref().unwrap_or(&routes);
             if pending.progress.arrival_index > arrival_index
                 && pending.open_call_count > 0
-                && !has_changed_route(&pending.routes, &routes, &pending.publish.topic)
+                && !has_changed_route(&pending.routes, routes, &pending.publish.topic)
                 && pending.withdraw_calls(&mut self.calls)
             {
                 self.outdated_count += usize::from(pending.mark_outdated());
@@ -572,6 +596,7 @@ impl PublishQueue {
             self.pending.iter_mut().filter(|other| other.routes.revision < routes.revision)
         {
             let topic = &pending.publish.topic;
+            let routes = pending.progress.pinned_routes.as_ref().unwrap_or(&routes).clone();
             let has_route = routes.match_topic(topic).next().is_some();
             let has_changed = has_changed_route(&pending.routes, &routes, topic);
             let has_calls = !pending.progress.called_routes.is_empty();
@@ -635,14 +660,8 @@ impl PublishQueue {
     }
 
     /// `is_final` is true if no catalog would give the publish a call.
-    fn add_calls(
-        &mut self,
-        link: &Link,
-        publish: Box<Publish>,
-        mut progress: Progress,
-        mut calls: RouteResults<ResolvedCall>,
-        is_final: bool,
-    ) {
+    fn add_calls(&mut self, link: &Link, resolution: Resolution, is_final: bool) {
+        let (publish, mut progress, routes, mut calls) = resolution;
         let needs_receipt = publish.qos == QoS::ExactlyOnce && link.record.is_persistent();
         let state = if needs_receipt {
             CallState::AwaitingReceipt
@@ -690,7 +709,7 @@ impl PublishQueue {
             sequences: sequences.clone(),
             open_call_count: 0,
             progress,
-            routes: link.session.server.get_routes(),
+            routes,
             may_have_stale_routes: link.session.server.may_have_stale_catalog(),
             route_state,
             needs_receipt,
@@ -742,7 +761,8 @@ impl PublishQueue {
     fn store_receipts(&mut self, link: &mut Link) {
         for pending in self.pending.iter_mut().filter(|pending| pending.needs_receipt) {
             pending.needs_receipt = false;
-            let PendingPublish { publish, sequences, progress, has_earlier_calls, .. } = pending;
+            let PendingPublish { publish, sequences, progress, routes, has_earlier_calls, .. } =
+                pending;
             if let Some(reason) = self.receipts.get_failure_reason(publish) {
                 self.calls.remove_calls(sequences);
                 *progress = Progress {
@@ -763,19 +783,40 @@ impl PublishQueue {
                 Some(stored) if may_be_resent => stored.clone(),
                 _ => Receipt::new(publish, sequences.start, link.session.server.get_swarm_time()),
             };
-            let calls = self.calls.assign_message_ids(sequences, |route_hash| {
-                self.receipts.build_message_id(&receipt, link.session.client_key, route_hash)
-            });
-            if !*has_earlier_calls && receipt.shares_connection(sequences.start) {
-                // This connection has withdrawn the listed calls before their submission.
-                receipt.calls = Default::default();
+            if *has_earlier_calls {
+                // It only gains routes.
+            } else if receipt.shares_connection(sequences.start) {
+                // This connection has withdrawn the calls of the pinned routes before their submission.
+                receipt.routes = Default::default();
+            } else if progress.pinned_routes.is_none()
+                && let Some(table) = receipt.routes.build_replacement(routes, &publish.topic)
+            {
+                // It was resolved before the record was loaded, or the routes have changed since.
+                progress.pinned_routes = Some(table.into());
+                pending.discard_calls(&mut self.calls);
+                self.outdated_count += usize::from(pending.mark_outdated());
+                // The later publishes must follow it.
+                return;
             }
-            let plans = (!publish.topic.starts_with(RESERVED_TOPIC_PREFIX))
-                .then(|| receipt.calls.plan_calls(&calls, !*has_earlier_calls));
-            let revision = self.receipts.store_receipt(&mut link.record, packet_id, receipt);
+            if receipt.legacy_calls.is_empty() {
+                receipt.routes.pin_routes(routes, &publish.topic, &progress.called_routes);
+            }
+            let revision =
+                self.receipts.store_receipt(&mut link.record, packet_id, receipt.clone());
             let revision = revision.max(progress.receipt_revision.unwrap_or_default());
             progress.receipt_revision = Some(revision);
-            self.calls.release_calls(sequences, revision, plans);
+            let calls = self.calls.release_calls(sequences, revision, |route_hash| {
+                self.receipts.build_message_id(&receipt, link.session.client_key, route_hash)
+            });
+            for sequence in receipt.legacy_calls.list_substitutes(&calls) {
+                self.calls.remove_calls(&(sequence..sequence + 1));
+                pending.open_call_count -= 1;
+                let message = "the original of this resend may have run before its route changed";
+                pending.record_drop(
+                    &link.session,
+                    ErrorCode::AlreadyApplied.with_message(message).into(),
+                );
+            }
         }
     }
 

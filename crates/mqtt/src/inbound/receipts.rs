@@ -20,7 +20,7 @@ use rmqtt_codec::v5::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::call_list::CallList;
+use super::pinned_routes::{LegacyCalls, PinnedRoutes};
 use super::resolution::{RouteHash, convert_to_seconds};
 use super::{MAX_PENDING_PUBLISHES, hash_content};
 use crate::drops::DropReason;
@@ -36,8 +36,8 @@ const MAX_FAILURE_COUNT: usize = MAX_PENDING_PUBLISHES.get() as usize;
 const MAX_FAILURE_MESSAGE_COUNT: usize = 16;
 const MAX_FAILURE_MESSAGE_BYTES: usize = 256;
 
-/// An entry of the record holds it, an `Option<Failure>`, and without a failure `calls`. Release 0.4.0
-/// has only the first.
+/// An entry of the record holds it, an `Option<Failure>`, and without a failure `legacy_calls` and
+/// `routes`. Release 0.4.0 has only the first, and 0.5.0 lacks the last.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     content_hash: u32,
@@ -47,7 +47,9 @@ pub struct Receipt {
     #[serde(skip)]
     is_legacy: bool,
     #[serde(skip)]
-    pub calls: CallList,
+    pub legacy_calls: LegacyCalls,
+    #[serde(skip)]
+    pub routes: PinnedRoutes,
 }
 
 impl Receipt {
@@ -57,7 +59,8 @@ impl Receipt {
             sequence,
             issue_time,
             is_legacy: false,
-            calls: CallList::default(),
+            legacy_calls: LegacyCalls::default(),
+            routes: PinnedRoutes::default(),
         }
     }
 
@@ -108,9 +111,14 @@ impl Receipts {
                 self.failures.insert(packet_id, FailedReceipt { receipt, failure, position });
             }
             Ok((receipt, None)) => {
-                let calls = decode_value::<(Receipt, Option<Failure>, CallList)>(entry);
-                let calls = calls.map(|(.., calls)| calls).unwrap_or_default();
-                self.stored.insert(packet_id, Receipt { calls, ..receipt });
+                type Head = (Receipt, Option<Failure>);
+                let (legacy_calls, routes) = decode_value(entry)
+                    .map(|(_, calls, routes): (Head, _, _)| (calls, routes))
+                    .or_else(|_| {
+                        decode_value(entry).map(|(_, calls): (Head, _)| (calls, <_>::default()))
+                    })
+                    .unwrap_or_default();
+                self.stored.insert(packet_id, Receipt { legacy_calls, routes, ..receipt });
             }
             Err(_) => {
                 self.stored.insert(packet_id, Receipt { is_legacy: true, ..decode_value(entry)? });
@@ -172,7 +180,10 @@ impl Receipts {
         let key = EntryKey::Receipt(packet_id);
         let revision = match receipt.is_legacy {
             true => record.put_entry(key, &receipt),
-            false => record.put_entry(key, &(&receipt, None::<Failure>, &receipt.calls)),
+            false => record.put_entry(
+                key,
+                &(&receipt, None::<Failure>, &receipt.legacy_calls, &receipt.routes),
+            ),
         };
         self.failures.remove(&packet_id);
         self.stored.insert(packet_id, receipt);

@@ -1,5 +1,7 @@
 //! Turns a publish into one authorized call for each route that matches it.
 
+use std::sync::Arc;
+
 use cellswarm_api::headers;
 use cellswarm_control::{Call, Catalog, Credential, Deadline, build_message_id};
 use cellswarm_types::{
@@ -16,7 +18,7 @@ use crate::pattern::Captures;
 use crate::payload::convert_inbound_payload;
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
 use crate::route::{CompiledRoute, SENDER_CAPTURE, SEQUENCE_CAPTURE, create_invalid_error};
-use crate::route_table::RESERVED_TOPIC_PREFIX;
+use crate::route_table::{RESERVED_TOPIC_PREFIX, RouteTable};
 use crate::session_store::ClientKey;
 
 pub type RouteResults<T> = SmallVec<[Result<T, DropReason>; 1]>;
@@ -44,6 +46,10 @@ pub struct CallPosition {
     pub issue_time: SwarmTime,
 }
 
+pub fn hash_route_name(route: &CompiledRoute) -> u64 {
+    xxh3_64(route.name.as_deref().unwrap_or_default().as_bytes())
+}
+
 pub fn convert_to_seconds(time: SwarmTime) -> u64 {
     time / 1000
 }
@@ -67,16 +73,19 @@ impl ResolvedCall {
 
 /// Waits while the token's rate limit is reached, and during a restore. Omits the routes whose
 /// [`RouteHash::by_name`] is in `called_routes`. A [`DropReason`] may come from a stale catalog.
+/// Returns the table that it has used, which is `pinned_routes` if present.
 pub async fn resolve_publish(
     server: &MqttServer,
     credential: &Credential,
     publish: &Publish,
+    pinned_routes: Option<&Arc<RouteTable>>,
     called_routes: &[u64],
-) -> RouteResults<ResolvedCall> {
+) -> (Arc<RouteTable>, RouteResults<ResolvedCall>) {
     loop {
         let catalog = server.control.get_catalog();
+        let routes = pinned_routes.cloned().unwrap_or_else(|| server.get_routes());
         let mut results = RouteResults::new();
-        for result in match_routes(server, &catalog, publish, called_routes) {
+        for result in match_routes(&routes, &catalog, publish, called_routes) {
             results.push(match result {
                 Err(reason) => Err(reason),
                 Ok((call, route_hash)) => match authorize_call(server, credential, call).await {
@@ -87,7 +96,7 @@ pub async fn resolve_publish(
         }
         // A newer catalog may declare another payload format.
         if server.control.get_catalog().revision == catalog.revision {
-            return results;
+            return (routes, results);
         }
     }
 }
@@ -130,7 +139,7 @@ pub fn is_empty_retained(publish: &Publish) -> bool {
 
 /// Returns at least one result.
 fn match_routes(
-    server: &MqttServer,
+    routes: &RouteTable,
     catalog: &Catalog,
     publish: &Publish,
     called_routes: &[u64],
@@ -139,7 +148,6 @@ fn match_routes(
         let message = "an empty retained publish only clears a retained message";
         return [Err(DropReason::new("empty_retained", message))].into();
     }
-    let routes = server.get_routes();
     let mut effects = SmallVec::<[(CellName, u64); 1]>::new();
     let build_result = |(route, captures): (&CompiledRoute, Captures)| {
         let call = build_route_call(catalog, publish, route, &captures)?;
@@ -149,8 +157,7 @@ fn match_routes(
             by_effect = by_effect.wrapping_add(1);
         }
         effects.push((call.cell.clone(), by_effect));
-        let by_name = xxh3_64(route.name.as_deref().unwrap_or_default().as_bytes());
-        Ok((call, RouteHash { by_effect, by_name }))
+        Ok((call, RouteHash { by_effect, by_name: hash_route_name(route) }))
     };
     let is_uncalled = |result: &Result<(Call, RouteHash), DropReason>| {
         !result.as_ref().is_ok_and(|(_, hash)| called_routes.contains(&hash.by_name))

@@ -233,7 +233,7 @@ impl Shard {
                 if let Some(will) = will {
                     let (epoch, owner) = (owner.epoch, Some(owner));
                     let connection = EndedConnection { client_key, epoch, owner, end_time: None };
-                    will.run_calls(server, &connection, clock.swarm_time).await?;
+                    will.run_calls(server, &connection).await?;
                 }
                 record.replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner }).await
             }
