@@ -18,18 +18,23 @@ use crate::context::Context;
 
 /// A frame takes items until it has this length.
 pub(super) const FRAME_BYTES: usize = 32 << 10;
+/// A longer frame takes several packets, which the transport retransmits.
+const PACKET_BYTES: usize = 1500;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(40);
 /// The timeout doubles each time, so these take 600 ms. The peer is then unresponsive.
 const MAX_TIMEOUT_COUNT: u32 = 4;
 /// A link whose frame is unanswered for this long needs a new session.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(15);
-/// For this long after a link was unresponsive, its frames also go through a third node.
+/// For this long after a link was unresponsive, its frames also go through a third node, unless
+/// the direct path proves to work. On a path that is only congested, the copies would keep it so.
 const RELAY_DURATION: Duration = Duration::from_secs(10);
 
 struct SentFrame {
     end_index: u64,
     first_sent_at: Timestamp,
     resend_at: Timestamp,
+    /// True if its transfer may have completed since it was last sent, so that the answer is under way.
+    was_transfer_pending: bool,
 }
 
 pub(super) struct Link {
@@ -63,6 +68,7 @@ pub(super) struct Channel {
     received_count: u64,
     is_answer_due: bool,
     is_probe_due: bool,
+    has_direct_frame: bool,
     /// The index after the last item that must leave without delay.
     urgent_end_index: u64,
 }
@@ -147,13 +153,18 @@ impl Link {
     }
 
     /// Returns the new items of `frame`, or `None` if it belongs to other sessions.
-    pub fn handle_frame(&mut self, mut frame: Frame) -> Option<Vec<Bytes>> {
+    pub fn handle_frame(&mut self, mut frame: Frame, is_direct: bool) -> Option<Vec<Bytes>> {
         let channel = &mut self.channel;
         channel.is_answer_due |= frame.needs_answer;
         if (Some(frame.sender), frame.receiver) != (self.remote_session, Some(self.local_session)) {
             return None;
         }
         channel.is_established = true;
+        channel.has_direct_frame |= is_direct;
+        if is_direct && frame.has_direct_frame {
+            self.timeout_count = self.timeout_count.min(MAX_TIMEOUT_COUNT / 2);
+            (self.relay, self.partitioned_poll_count) = (None, 0);
+        }
         while let Some(item) =
             channel.queue.pop_front_if(|_| channel.first_index < frame.received_count)
         {
@@ -234,24 +245,35 @@ impl Link {
                 byte_count < FRAME_BYTES + item.len()
             };
             items.extend(channel.queue.iter().take_while(has_room).cloned());
+            let mut end_index = channel.first_index + items.len() as u64;
+            // After a transfer, one frame without items asks whether they have arrived.
+            if let Some(sent) = previous.as_ref().filter(|sent| sent.was_transfer_pending)
+                && self.timeout_count < MAX_TIMEOUT_COUNT
+            {
+                (items, end_index) = (Vec::new(), sent.end_index);
+            }
+            let was_transfer_pending = items.iter().map(Bytes::len).sum::<usize>() > PACKET_BYTES
+                || context.environment.is_transfer_pending(self.peer, TRANSFER_KEY);
             let timeout =
                 RETRANSMISSION_TIMEOUT * (1 << self.timeout_count.min(MAX_TIMEOUT_COUNT - 1));
             let timeout =
                 timeout.max(context.scale_peer_timeout(self.peer, RETRANSMISSION_TIMEOUT));
             channel.is_probe_due = false;
             channel.sent_frame = Some(SentFrame {
-                end_index: channel.first_index + items.len() as u64,
+                end_index,
+                was_transfer_pending,
                 first_sent_at: previous.map_or(context.now, |sent| sent.first_sent_at),
                 resend_at: context.now + timeout,
             });
         }
-        (std::mem::take(&mut channel.is_answer_due) || needs_answer).then_some(Frame {
+        (std::mem::take(&mut channel.is_answer_due) || needs_answer).then(|| Frame {
             sender: self.local_session,
             receiver: self.remote_session,
             received_count: channel.received_count,
             first_index: channel.first_index,
             items,
             needs_answer,
+            has_direct_frame: std::mem::take(&mut channel.has_direct_frame),
         })
     }
 }

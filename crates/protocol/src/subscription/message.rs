@@ -49,6 +49,8 @@ pub struct Frame {
     pub(super) first_index: u64,
     pub(super) items: Vec<Bytes>,
     pub(super) needs_answer: bool,
+    /// True if a frame of the receiver has arrived without a relay since the sender's previous frame.
+    pub(super) has_direct_frame: bool,
 }
 
 #[derive(Serialize, Deserialize)]

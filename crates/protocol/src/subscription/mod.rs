@@ -116,7 +116,7 @@ impl Subscriptions {
         link.answer_relay = relay.filter(|_| frame.needs_answer).or(link.answer_relay);
         link.handle_session(frame.sender);
         let was_established = link.channel.is_established;
-        let Some(items) = link.handle_frame(frame) else { return };
+        let Some(items) = link.handle_frame(frame, relay.is_none()) else { return };
         if !was_established {
             self.publisher.remove_interests(index);
             self.registry.register_interests(index);

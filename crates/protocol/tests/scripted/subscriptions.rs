@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cellswarm_protocol::{Environment, Message, RegisterMessage};
+use cellswarm_protocol::{Environment, Message, RegisterMessage, SubscriptionMessage};
 use cellswarm_types::mutation::set_active_mutation;
 use cellswarm_types::*;
 
@@ -219,6 +219,32 @@ fn check_broken_link_after(cells: &str, idle_seconds: u64) {
         subscriber.read_for(&mut cluster, 2500);
         assert_eq!(subscriber.list_payloads(), list_numbers(0..number + 1));
     }
+}
+
+#[test]
+fn relay_ends_once_the_direct_link_answers() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let mut subscriber = subscribe(&mut cluster, "test/*");
+    cluster.set_filter(|from, to, _| match (from, to) {
+        (0, 8) => Action::Delay,
+        _ => Action::Deliver,
+    });
+    cluster.call(0, "emit", "0").unwrap();
+    subscriber.read_for(&mut cluster, 1500);
+    assert_eq!(subscriber.list_payloads(), ["0"]);
+    cluster.set_filter(|_, _, _| Action::Deliver);
+    subscriber.read_for(&mut cluster, 100);
+
+    // A copy of each frame would keep a congested link congested.
+    cluster.set_filter(|from, _, message| {
+        let is_relayed =
+            matches!(message, Message::Subscription(body) if matches!(**body, SubscriptionMessage::Relayed { .. }));
+        assert!(from != 0 || !is_relayed, "{message:?}");
+        Action::Deliver
+    });
+    cluster.call(0, "emit", "1").unwrap();
+    subscriber.read_for(&mut cluster, 100);
+    assert_eq!(subscriber.list_payloads(), list_numbers(0..2));
 }
 
 #[test]
