@@ -41,6 +41,13 @@ async fn restores_a_backup_of_format_version_4() {
     assert_restores_whole_file(&swarm, " --keep-tokens");
 }
 
+#[tokio::test]
+async fn restores_a_backup_of_format_version_5() {
+    let swarm = Swarm::start(3).await;
+    swarm.write_file("site.backup", include_bytes!("fixtures/format-5.backup"));
+    assert_restores_whole_file(&swarm, " --keep-tokens");
+}
+
 fn assert_restores_whole_file(swarm: &Swarm, flags: &str) {
     assert_eq!(swarm.run_command(&format!("restore site.backup{flags}")).unwrap()["cell_count"], 5);
 
