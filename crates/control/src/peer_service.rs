@@ -9,7 +9,7 @@ use cellswarm_membership::Member;
 use cellswarm_types::codec::{self, DecodeError};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -138,12 +138,16 @@ impl Control {
     /// Returns up to `count` random live members other than this node.
     pub(crate) fn sample_live_peers(&self, count: usize) -> Vec<ReplicaId> {
         let members = self.get_members();
-        let live_replicas =
-            members.iter().filter(|member| member.is_alive()).map(|member| member.profile.replica);
         let local_replica = self.node.get_replica_id();
-        live_replicas
-            .filter(|&replica| replica != local_replica)
-            .sample(&mut rand::rng(), count.min(members.len()))
+        let mut peers = Vec::from_iter(
+            members
+                .iter()
+                .filter(|member| member.is_alive() && member.profile.replica != local_replica),
+        );
+        peers.shuffle(&mut rand::rng());
+        // A degraded peer would be a slow source.
+        peers.sort_by_key(|member| member.get_degradation().is_some());
+        peers.into_iter().take(count).map(|member| member.profile.replica).collect()
     }
 }
 

@@ -73,6 +73,11 @@ pub trait Environment: Engine {
     /// Reports a late commit or a lost message, for which this node's link may be the cause.
     fn report_late_work(&mut self) {}
 
+    /// True if work waits much longer for this node's CPU than for those of its peers.
+    fn is_slower_than_peers(&self) -> bool {
+        false
+    }
+
     /// Returns the percentage of its cells that `peer` may have back since it was last degraded.
     fn get_return_percent(&self, _peer: ReplicaId) -> u8 {
         100

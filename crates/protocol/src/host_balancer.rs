@@ -1,4 +1,5 @@
-//! Moves busy cells off a congested node, and keeps them from returning until it has capacity.
+//! Moves busy cells off a node that is congested or slower than its peers, and keeps them from
+//! returning until it has capacity.
 //!
 //! While its congestion lasts, the node invites other members to host its busiest cells. It
 //! remembers the message rate at which the congestion ended, and accepts an invitation only while
@@ -21,8 +22,9 @@ pub(crate) type MessageRate = u32;
 
 /// Longer than the congestion that the environment reports after a single burst or pause.
 const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(1500);
-/// Below this rate, hosting is not the cause of a node's congestion.
+/// Below this rate, hosting is not the cause of a node's congestion, unless its CPU is slower than others.
 const MIN_CONGESTION_RATE: MessageRate = 200;
+const MIN_SLOWER_RATE: MessageRate = 10;
 /// The gap below 100 is the hysteresis that prevents oscillation.
 const USABLE_CAPACITY_PERCENT: MessageRate = 85;
 /// After a lasting congestion, a node takes only its own cells for this long. Otherwise the nodes of
@@ -36,6 +38,8 @@ const LOW_TRAFFIC_DURATION: Duration = Duration::from_secs(5);
 const MAX_IDLE_RATE: MessageRate = 20;
 /// The share of the hosted rate to hand over in the first pass. It grows by half with each pass.
 const INITIAL_HANDOVER_PERCENT: MessageRate = 3;
+/// The same for a node whose peers are known to be faster.
+const SLOWER_HANDOVER_PERCENT: MessageRate = 10;
 const MAX_HANDOVERS_PER_PASS: usize = 128;
 /// A member that declines an invitation gets no other for this long.
 const INVITATION_PAUSE: Duration = Duration::from_secs(3);
@@ -57,11 +61,16 @@ pub(crate) struct HostBalancer {
     pass_duration: Duration,
     /// The node's message count at the start of the maintenance pass.
     message_count: u64,
-    /// The rate in the last pass, plus those of the invitations accepted since.
+    /// The rate in the last pass.
     hosted_rate: MessageRate,
+    /// The recent peak of `hosted_rate`, plus the rates of the invitations accepted since. Otherwise
+    /// each pass that is quiet by chance would let cells return.
+    reserved_rate: MessageRate,
     /// The register messages of this pass, which include the traffic as a follower.
     register_message_count: u64,
     congested_since: Option<Timestamp>,
+    /// True if the node has been slower than its peers during this congestion.
+    is_slower: bool,
     /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
     handover_rate: MessageRate,
     capacity: Option<Capacity>,
@@ -78,14 +87,19 @@ impl HostBalancer {
         self.register_message_count += 1;
     }
 
-    pub fn record_congestion(&mut self, now: Timestamp, is_congested: bool) {
-        self.congested_since = is_congested.then(|| self.congested_since.unwrap_or(now));
+    /// A node that `is_slower` than its peers counts as congested, so that it sheds cells before it is.
+    pub fn record_congestion(&mut self, now: Timestamp, is_congested: bool, is_slower: bool) {
+        self.is_slower = is_slower || (self.is_slower && is_congested);
+        self.congested_since =
+            (is_congested || is_slower).then(|| self.congested_since.unwrap_or(now));
     }
 
     /// Takes the node's total `message_count`, and returns the cells to hand over in the new pass.
     pub fn start_pass(&mut self, now: Timestamp, message_count: u64) -> Vec<(MessageRate, CellId)> {
         self.pass_duration = now - self.pass_started_at;
         self.hosted_rate = self.compute_rate(message_count - self.message_count);
+        self.reserved_rate =
+            self.hosted_rate.max(self.reserved_rate - self.reserved_rate.div_ceil(16));
         (self.pass_started_at, self.message_count) = (now, message_count);
         self.declined_at.retain(|_, time| now - *time < INVITATION_PAUSE);
         self.update_capacity(now);
@@ -129,7 +143,7 @@ impl HostBalancer {
     /// `is_preferred` means that this node has a better rank than the cell's host.
     pub fn reserve_capacity(&mut self, rate: MessageRate, is_preferred: bool) -> bool {
         // A cell that had no message in one pass may have one in the next.
-        let new_rate = self.hosted_rate.saturating_add(rate.max(1));
+        let new_rate = self.reserved_rate.saturating_add(rate.max(1));
         let limit = match (self.congested_since, self.capacity) {
             _ if self.dedicated_until.is_some() => 0,
             (None, None) => MessageRate::MAX,
@@ -139,12 +153,14 @@ impl HostBalancer {
             {
                 0
             }
-            (None, Some(capacity)) => capacity.hosted_rate / 100 * USABLE_CAPACITY_PERCENT,
-            (Some(_), None) if is_preferred => MIN_CONGESTION_RATE,
+            (None, Some(capacity)) => {
+                capacity.hosted_rate.saturating_mul(USABLE_CAPACITY_PERCENT) / 100
+            }
+            (Some(_), None) if is_preferred => self.get_min_congestion_rate(),
             (Some(_), _) => 0,
         };
         if new_rate <= limit {
-            self.hosted_rate = new_rate;
+            self.reserved_rate = new_rate;
         }
         new_rate <= limit
     }
@@ -167,19 +183,30 @@ impl HostBalancer {
         self.declined_at.contains_key(&peer)
     }
 
+    fn get_min_congestion_rate(&self) -> MessageRate {
+        if self.is_slower { MIN_SLOWER_RATE } else { MIN_CONGESTION_RATE }
+    }
+
     fn update_capacity(&mut self, now: Timestamp) {
         let register_rate = self.compute_rate(self.register_message_count);
         self.register_message_count = 0;
-        let has_lasted = |time| self.handover_rate > 0 || now - time >= MIN_CONGESTION_DURATION;
+        // The comparison with the peers already spans two seconds.
+        let has_lasted = |time| {
+            self.is_slower || self.handover_rate > 0 || now - time >= MIN_CONGESTION_DURATION
+        };
         if self.congested_since.is_some_and(has_lasted)
-            && (self.hosted_rate >= MIN_CONGESTION_RATE || self.capacity.is_some())
+            && (self.hosted_rate >= self.get_min_congestion_rate() || self.capacity.is_some())
         {
-            let max_rate = self.hosted_rate.max(MIN_CONGESTION_RATE);
-            let min_rate = max_rate / 100 * INITIAL_HANDOVER_PERCENT;
+            let max_rate = self.hosted_rate.max(self.get_min_congestion_rate());
+            let percent =
+                if self.is_slower { SLOWER_HANDOVER_PERCENT } else { INITIAL_HANDOVER_PERCENT };
+            let min_rate = max_rate.saturating_mul(percent) / 100;
             self.handover_rate =
                 (self.handover_rate.saturating_mul(3) / 2).clamp(min_rate, max_rate);
+            // A slower node is still near saturation, so the rate that it now hands over does not count.
+            let excess_rate = if self.is_slower { self.handover_rate } else { 0 };
             self.capacity = Some(Capacity {
-                hosted_rate: self.hosted_rate,
+                hosted_rate: self.hosted_rate.saturating_sub(excess_rate),
                 register_rate,
                 measured_at: now,
                 high_traffic_at: now,

@@ -205,6 +205,10 @@ impl<E: Engine> Environment for Context<E> {
         self.health.report_late_work(self.local.now);
     }
 
+    fn is_slower_than_peers(&self) -> bool {
+        self.health.is_slower_than_peers()
+    }
+
     fn get_return_percent(&self, peer: ReplicaId) -> u8 {
         self.membership.get_return_percent(peer)
     }

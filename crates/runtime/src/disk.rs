@@ -11,8 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::StateFile;
 
-/// No request outlasts such an operation. A disk that is merely slow is left to the health monitor.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A disk without progress for this long has stopped, whatever its peers do. One that is merely slow
+/// is left to the health monitor,
+const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// so the timeout is at least this many of its usual syncs.
+const SYNCS_PER_STALL: u32 = 3;
 /// The write of a state file syncs the file and its directory.
 const SYNCS_PER_FILE_WRITE: u32 = 2;
 /// After this long without a sync of the log, the writes of state files show the disk's speed.
@@ -23,7 +26,7 @@ const SYNC_SAMPLE_LIFETIME: Duration = Duration::from_millis(400);
 #[serde(rename_all = "snake_case")]
 pub enum DiskHealth {
     Healthy,
-    /// A sync or load has made no progress for 10 s, or the write queue is at capacity.
+    /// A sync or load has made no progress for 2.5 s, or the write queue is at capacity.
     Stalled,
     Full,
     Failed,
@@ -38,6 +41,8 @@ pub(crate) struct DiskQueue {
     sync_progress_time: Timestamp,
     /// Of the last sync.
     sync_duration: Duration,
+    /// The shorter of the last two, which a single stall does not raise.
+    usual_sync_duration: Duration,
     file_write_start_time: Option<Timestamp>,
     file_write_end_time: Timestamp,
     pending_load_count: usize,
@@ -62,6 +67,7 @@ impl DiskQueue {
             unsynced_bytes: 0,
             sync_progress_time: Timestamp::default(),
             sync_duration: Duration::ZERO,
+            usual_sync_duration: Duration::ZERO,
             file_write_start_time: None,
             file_write_end_time: Timestamp::default(),
             pending_load_count: 0,
@@ -105,7 +111,7 @@ impl DiskQueue {
         let synced_count = self.unsynced_sizes.len() - remaining_count;
         self.unsynced_bytes -= self.unsynced_sizes.drain(..synced_count).sum::<usize>();
         if synced_count > 0 {
-            self.sync_duration = now - self.sync_progress_time;
+            self.record_sync_duration(now - self.sync_progress_time);
         }
         self.sync_progress_time = now;
     }
@@ -115,11 +121,16 @@ impl DiskQueue {
         if let Some(start_time) = self.file_write_start_time.take_if(|_| !is_writing) {
             self.file_write_end_time = now;
             if self.sync_progress_time < start_time {
-                self.sync_duration = (now - start_time) / SYNCS_PER_FILE_WRITE;
+                self.record_sync_duration((now - start_time) / SYNCS_PER_FILE_WRITE);
             }
         } else if is_writing && now - self.sync_progress_time >= SYNC_SAMPLE_LIFETIME {
             self.file_write_start_time.get_or_insert(now);
         }
+    }
+
+    fn record_sync_duration(&mut self, duration: Duration) {
+        self.usual_sync_duration =
+            duration.min(std::mem::replace(&mut self.sync_duration, duration));
     }
 
     pub fn get_sync_duration(&self) -> Duration {
@@ -181,7 +192,8 @@ impl DiskQueue {
 
     pub fn get_health(&self, now: Timestamp) -> DiskHealth {
         let is_stalled = self.unsynced_bytes > UNSYNCED_LOG_BYTES
-            || self.get_stall_duration(now) > STALL_TIMEOUT;
+            || self.get_stall_duration(now)
+                > STALL_TIMEOUT.max(self.usual_sync_duration * SYNCS_PER_STALL);
         let failure = self.file_failures.into_iter().fold(self.failure, Option::or);
         failure.unwrap_or(if is_stalled { DiskHealth::Stalled } else { DiskHealth::Healthy })
     }
@@ -214,6 +226,19 @@ mod tests {
 
         disk.request_value(late, CellId(1), 1);
         assert_eq!(disk.get_health(late + 2 * STALL_TIMEOUT), DiskHealth::Stalled);
+    }
+
+    #[test]
+    fn stall_timeout_follows_repeated_slow_syncs_but_not_a_single_one() {
+        let (mut disk, mut now) = (DiskQueue::new(0), Timestamp(0));
+        let healths = [(); 3].map(|()| {
+            let position = disk.append_record(now, create_record());
+            now = now + 2 * STALL_TIMEOUT;
+            let health = disk.get_health(now);
+            disk.handle_sync(now, position);
+            health
+        });
+        assert_eq!(healths, [DiskHealth::Stalled, DiskHealth::Stalled, DiskHealth::Healthy]);
     }
 
     #[test]

@@ -13,15 +13,16 @@ function groupNodes(nodes, label) {
 }
 
 function classifyNode(node) {
-  const { status, health } = node;
+  const { status, degradation, health } = node;
   if (isMemberDown(node)) return "error";
-  if (!health || health.disk_fault || health.is_overloaded) return "warning";
+  if (degradation || !health || health.disk_fault || health.is_overloaded) return "warning";
   return status === "alive" ? "good" : "info";
 }
 
 function createNode(node) {
-  const { name, status, address, health } = node;
+  const { name, status, degradation, address, health } = node;
   const lines = [`${name} (${address}): ${status}`];
+  if (degradation) lines.push(`degraded: ${degradation.replace("_", " ")}`);
   if (health) {
     lines.push(
       `${health.replica_count} replicas, ${health.hosted_cell_count} hosted cells`,

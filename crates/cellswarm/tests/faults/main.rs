@@ -5,6 +5,7 @@
 
 mod clocks;
 mod deduplication;
+mod degradation;
 mod disks;
 mod failover;
 mod harness;

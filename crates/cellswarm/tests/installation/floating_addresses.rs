@@ -296,6 +296,23 @@ fn a_stopping_node_hands_its_address_over_before_it_closes_connections() {
 
 #[test]
 #[ignore = "requires root or a user namespace; scripts/test runs it"]
+fn a_degraded_node_hands_its_address_over_until_it_recovers() {
+    let mut site = start_site(3);
+    site.run_command(0, &format!("address add {RELAY_ADDRESS}")).unwrap();
+    // Until every node's hold-down has ended, the preferred holder may not have the address.
+    std::thread::sleep(Duration::from_secs(4));
+    wait_until(|| list_holders(&site).len() == 1);
+    let holder = list_holders(&site)[0];
+    let rules = format_drop_rules("ip", "ip protocol udp numgen random mod 100 < 25");
+    site.run_script(holder, &rules).unwrap();
+    wait_until(|| has_finding(&site, "degraded_nodes"));
+    wait_until(|| matches!(list_holders(&site)[..], [index] if index != holder));
+    Fault::CutFromNodes.undo(&mut site, holder);
+    wait_until(|| list_holders(&site) == [holder]);
+}
+
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
 fn pool_accepts_only_unused_addresses_and_follows_maintenance() {
     let mut site = start_site(3);
     site.set_address(site.operator_index, 0, 100);

@@ -30,6 +30,10 @@ use verdict::Verdict;
 
 /// A degraded board's delay exceeds this multiple of its peers' median.
 const PEER_DELAY_FACTOR: u32 = 3;
+/// A node whose wait for its CPU exceeds this floor, and this multiple of its peers', is *slower*.
+/// The event loop's own pauses add up to 8 ms.
+const SLOWER_CPU_FLOOR: Duration = Duration::from_millis(12);
+const SLOWER_CPU_FACTOR: f32 = 2.0;
 /// A wait of this length, after a much shorter batch, is a pause and not a queue.
 const MIN_PAUSE: Duration = Duration::from_millis(150);
 /// What a lost probe adds to the mean: about the cost of two retransmissions.
@@ -58,7 +62,7 @@ fn get_delay_floor(cause: DegradationCause) -> Duration {
     Duration::from_millis(match cause {
         // A pause of 175 ms in each second.
         Pauses => 15,
-        SlowCpu => 30,
+        SlowCpu => 20,
         SlowLink => 50,
         // One probe in eight.
         PacketLoss => 50,
@@ -127,7 +131,7 @@ impl RateMeter {
 
 /// What the node has observed at the end of a batch.
 pub(crate) struct BatchSample {
-    /// How long the batch's oldest input or timer has waited.
+    /// How long the batch's oldest request or timer has waited.
     pub input_delay: Duration,
     /// The duration of the last disk operation, or of the current one if that is longer.
     pub disk_delay: Duration,
@@ -152,6 +156,8 @@ pub(crate) struct HealthMonitor {
     /// True if the link is late, and those of the peers are too.
     is_network_slow: bool,
     batch_time: Timestamp,
+    /// The longest in this batch.
+    datagram_wait: Duration,
     last_busy_duration: Duration,
     disk_idle_duration: Duration,
     slot_end_time: Timestamp,
@@ -173,6 +179,7 @@ impl HealthMonitor {
             received_bytes: RateMeter::default(),
             is_network_slow: false,
             batch_time: now,
+            datagram_wait: Duration::ZERO,
             last_busy_duration: Duration::ZERO,
             disk_idle_duration: Duration::ZERO,
             slot_end_time: now + SLOT_DURATION,
@@ -189,9 +196,15 @@ impl HealthMonitor {
         self.cpu_use.record_total(now, total.as_secs_f64());
     }
 
+    /// Reports how long a datagram of this batch has waited in the socket.
+    pub fn record_datagram(&mut self, wait: Duration) {
+        self.datagram_wait = self.datagram_wait.max(wait);
+    }
+
     /// Weights the delays by time, so that they are those of an input at a random instant.
     pub fn record_batch(&mut self, now: Timestamp, sample: BatchSample) {
         let BatchSample { input_delay, disk_delay, disk_idle_duration } = sample;
+        let input_delay = input_delay.max(std::mem::take(&mut self.datagram_wait));
         let interval = now - std::mem::replace(&mut self.batch_time, now);
         let (busy_duration, weight) = (input_delay.min(interval), interval.as_secs_f32());
         let is_pause = busy_duration >= MIN_PAUSE.max(self.last_busy_duration * 3);
@@ -273,8 +286,18 @@ impl HealthMonitor {
             }
         }
         self.verdict.update_episode(now, late_cause);
+        tracing::trace!(delays = ?self.list_delays(), cpu_use = self.cpu_use.rate, self.usual_cpu_use);
         self.query_peers(now, membership);
         self.keep_measuring(now);
+    }
+
+    /// True if the node should host fewer cells, whether it is slow or has more work than its peers.
+    pub fn is_slower_than_peers(&self) -> bool {
+        let delay = self.get_history(SlowCpu).compute_lowest_mean(2);
+        delay > SLOWER_CPU_FLOOR
+            && self
+                .compute_peer_delay(SlowCpu)
+                .is_some_and(|peer_delay| delay > peer_delay.mul_f32(SLOWER_CPU_FACTOR))
     }
 
     pub fn get_cause(&self) -> Option<DegradationCause> {
@@ -319,7 +342,7 @@ impl HealthMonitor {
     /// A board without cells is faster than with them, so its CPU must be well below the floor to recover.
     fn get_floor(&self, cause: DegradationCause) -> Duration {
         let is_recovering = cause == SlowCpu && self.get_cause() == Some(SlowCpu);
-        get_delay_floor(cause) / if is_recovering { 4 } else { 1 }
+        get_delay_floor(cause) / if is_recovering { 3 } else { 1 }
     }
 
     /// Returns the upper median of the peers' reports, if enough of them have the field.
@@ -330,18 +353,21 @@ impl HealthMonitor {
         (values.len() >= MIN_REPORT_COUNT).then(|| values[values.len() / 2])
     }
 
+    fn compute_peer_delay(&self, cause: DegradationCause) -> Option<Duration> {
+        let get_delay_ms = |report: &Report| report.delays_ms[cause as usize].map(f32::from);
+        Some(Duration::from_millis(self.compute_peer_median(get_delay_ms)? as u64))
+    }
+
     /// Applies the rule.
     fn is_degraded_by(&mut self, cause: DegradationCause, membership: &Membership) -> bool {
-        let get_delay_ms = |report: &Report| report.delays_ms[cause as usize].map(f32::from);
-        let Some(peer_delay_ms) =
-            self.exceeds_floor(cause, 2).then(|| self.compute_peer_median(get_delay_ms)).flatten()
-        else {
+        if !self.exceeds_floor(cause, 2) {
             return false;
-        };
-        let max_delay = Duration::from_millis(peer_delay_ms as u64) * PEER_DELAY_FACTOR;
+        }
+        let Some(peer_delay) = self.compute_peer_delay(cause) else { return false };
+        let max_delay = peer_delay * PEER_DELAY_FACTOR;
         let history = self.get_history(cause);
         let delay = self.subtract_cpu_share(cause, history.compute_sustained_delay());
-        tracing::debug!(?cause, ?delay, peer_delay_ms, cpu_use = self.cpu_use.rate, "late");
+        tracing::debug!(?cause, ?delay, ?peer_delay, cpu_use = self.cpu_use.rate, "late");
         self.is_network_slow |=
             matches!(cause, SlowLink | PacketLoss) && history.compute_mean() <= max_delay;
         delay > max_delay.max(self.get_floor(cause))
@@ -365,12 +391,13 @@ impl HealthMonitor {
 
     /// Asks random peers for their reports, one period before a verdict can need them.
     fn query_peers(&mut self, now: Timestamp, membership: &Membership) {
-        if !DegradationCause::ALL.into_iter().any(|cause| self.exceeds_floor(cause, 2)) {
+        let is_late = DegradationCause::ALL.into_iter().any(|cause| self.exceeds_floor(cause, 2));
+        if !is_late && self.get_history(SlowCpu).compute_lowest_mean(2) <= SLOWER_CPU_FLOOR {
             return;
         }
         let needs_disk_delay = self.exceeds_floor(SlowDisk, 2);
-        let max_age =
-            if self.get_cause().is_some() { REPORT_LIFETIME / 2 } else { REPORT_REFRESH_AGE };
+        let is_urgent = is_late && self.get_cause().is_none();
+        let max_age = if is_urgent { REPORT_REFRESH_AGE } else { REPORT_LIFETIME / 2 };
         let usable = self.reports.iter().filter(|(time, _, report)| {
             now - *time < max_age
                 && (!needs_disk_delay || report.delays_ms[SlowDisk as usize].is_some())

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use cellswarm_types::{DegradationCause, Timestamp};
 
-const MIN_PROBATION: Duration = Duration::from_secs(5);
-const MAX_PROBATION: Duration = Duration::from_secs(320);
+/// Spans the gaps of a fault that recurs every 10 s.
+const MIN_PROBATION: Duration = Duration::from_secs(12);
+const MAX_PROBATION: Duration = Duration::from_secs(384);
 /// A degradation within this long after the end of the last one, plus its probation, is a relapse.
 const RELAPSE_WINDOW: Duration = Duration::from_secs(120);
 
@@ -70,7 +71,7 @@ mod tests {
                 verdict.get_cause().is_none()
             })
         };
-        let probations = [0, 10, 10, 10, 10, 10, 10, 10, 500].map(&mut measure_probation_seconds);
-        assert_eq!(probations, [5, 10, 20, 40, 80, 160, 320, 320, 5].map(Some));
+        let probations = [0, 10, 10, 10, 10, 10, 10, 600].map(&mut measure_probation_seconds);
+        assert_eq!(probations, [12, 24, 48, 96, 192, 384, 384, 12].map(Some));
     }
 }

@@ -23,7 +23,8 @@ impl<E: Engine> Runtime<E> {
         source: SocketAddr,
         datagram: &mut [u8],
     ) {
-        let Context { local, transport, .. } = &mut self.context;
+        let Context { local, transport, health, .. } = &mut self.context;
+        health.record_datagram(local.now - arrived_at);
         let Some(packet) =
             transport.handle_datagram(local.now, arrived_at, source, datagram, local)
         else {

@@ -11,7 +11,7 @@ pub(crate) mod outages;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellswarm_checker::NodeIndex;
+use cellswarm_checker::{NodeIndex, NodeOutage};
 use cellswarm_membership::Mode;
 use cellswarm_storage::{DiskFault, MemoryFileSystem};
 use cellswarm_types::Timestamp;
@@ -19,9 +19,10 @@ use cellswarm_types::Timestamp;
 use crate::convergence::MAX_STARTING_PERIOD;
 use crate::engine::create_cell_name;
 use crate::random::Random;
-use crate::{Corruption, Crash, LinkState, Simulation};
+use crate::{BoardFault, Corruption, Crash, Interruptions, LinkFault, LinkState, Simulation};
 
 const MAX_NODE_COUNT: usize = 10;
+const MIN_DEGRADATION_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
@@ -36,6 +37,7 @@ enum Fault {
     SitePowerLoss,
     DiskError,
     DiskStall,
+    Degradation,
     Relabel,
     Drain,
     Decommission,
@@ -48,7 +50,7 @@ enum Fault {
 
 impl Fault {
     /// Each fault with its relative frequency in a schedule that enables it.
-    const WEIGHTS: [(Self, usize); 18] = [
+    const WEIGHTS: [(Self, usize); 19] = [
         (Self::Isolation, 6),
         (Self::Partition, 4),
         (Self::OneWayPartition, 4),
@@ -60,6 +62,7 @@ impl Fault {
         (Self::SitePowerLoss, 1),
         (Self::DiskError, 2),
         (Self::DiskStall, 4),
+        (Self::Degradation, 3),
         (Self::Relabel, 3),
         (Self::Drain, 2),
         (Self::Decommission, 2),
@@ -254,6 +257,7 @@ impl<'a> FaultSchedule<'a> {
                 self.simulation.set_disk_stalled(node, true);
                 self.schedule_recovery(move |simulation| simulation.set_disk_stalled(node, false));
             }
+            Fault::Degradation => self.degrade_node(node),
             Fault::Relabel | Fault::Drain | Fault::Decommission | Fault::Join => {
                 self.change_membership(fault, node)
             }
@@ -266,6 +270,34 @@ impl<'a> FaultSchedule<'a> {
                 }
             }
         }
+    }
+
+    /// Lasts long enough for a verdict, so that takeovers from a working host meet the other faults.
+    fn degrade_node(&mut self, node: NodeIndex) {
+        let (mut board, mut link) = (BoardFault::default(), LinkFault::default());
+        let duration = self.random.draw_milliseconds(&[300, 700]);
+        match self.random.draw_index(4) {
+            0 => board.pauses = Some(Interruptions { duration, period: Duration::from_secs(1) }),
+            1 => board.sync_delay = duration..2 * duration,
+            2 => link.delay = duration / 10..duration / 2,
+            _ => link.loss_probability = 0.4,
+        }
+        // A paused ingress cannot meet a deadline, so the checker must know of the pauses.
+        let (now, outages) =
+            (self.simulation.now, &mut self.simulation.clients.history.node_outages);
+        let outage_index = board.pauses.map(|_| outages.len());
+        outages.extend(outage_index.map(|_| NodeOutage { node, interval: now..now }));
+        self.simulation.set_board_fault(node, board);
+        self.simulation.set_link_fault(node, link);
+        let time = now + MIN_DEGRADATION_DURATION + self.draw_fault_duration();
+        let recovery = move |simulation: &mut Simulation| {
+            if let Some(index) = outage_index {
+                simulation.clients.history.node_outages[index].interval.end = simulation.now;
+            }
+            simulation.set_board_fault(node, BoardFault::default());
+            simulation.set_link_fault(node, LinkFault::default());
+        };
+        self.recoveries.push((time, Box::new(recovery)));
     }
 
     fn draw_fault_duration(&mut self) -> Duration {

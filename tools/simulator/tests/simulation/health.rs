@@ -209,11 +209,12 @@ fn check_host(degradation: Degradation, rate_per_node: usize) {
     let activation_count = site.simulation.get_statistics(3).protocol.activations_total;
     let interval = site.run_load(10 * SECOND);
     let new_count = site.simulation.get_statistics(3).protocol.activations_total - activation_count;
-    // Without cells, a slow CPU may be on time, and can then host some.
+    // A node with seconds of queued input may still win a few campaigns that it started earlier.
     assert!(
         new_count == 0 || degradation == Degradation::SlowCpu,
         "{new_count} cells have returned"
     );
+    assert_eq!(site.count_hosted_cells(3), 0);
     site.assert_load_held(&interval);
     site.finish_run(&[3]);
 }
@@ -455,6 +456,36 @@ fn boards_beyond_a_full_uplink_are_not_degraded() {
 }
 
 #[test]
+fn slower_board_sheds_some_cells_without_oscillation() {
+    let mut site = Site::with_uniform_load(create_parameters(7), HIGH_RATE);
+    let initial_count = site.count_hosted_cells(3);
+    site.ingresses.retain(|&node| node != 3);
+    site.simulation
+        .set_board_fault(3, BoardFault { cpu_slowdown: Some(2.0), ..BoardFault::default() });
+    let activation_count = site.count_activations();
+    site.run_load(ONSET_DURATION);
+    let interval = site.run_load(25 * SECOND);
+    let hosted_count = site.count_hosted_cells(3);
+    assert!((1..initial_count).contains(&hosted_count), "{hosted_count} of {initial_count} cells");
+    let move_count = (site.count_activations() - activation_count) as usize;
+    assert!(move_count < 3 * initial_count / 2, "{move_count} moves of {initial_count} cells");
+    assert_p99_latency(&site.simulation, &interval);
+    site.finish_run(&[]);
+}
+
+#[test]
+fn board_with_a_slow_cpu_takes_back_only_the_cells_that_it_can_serve() {
+    let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);
+    let initial_count = site.count_hosted_cells(3);
+    site.degrade_node(3, Degradation::SlowCpu);
+    site.run_load(ONSET_DURATION);
+    let interval = site.run_load(60 * SECOND);
+    assert!(site.count_hosted_cells(3) < initial_count);
+    assert_p99_latency(&site.simulation, &interval);
+    site.finish_run(&[3]);
+}
+
+#[test]
 fn outage_of_a_board_is_no_degradation() {
     let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);
     site.ingresses.retain(|&node| node != 3);
@@ -479,7 +510,7 @@ fn cells_return_gradually_and_later_after_each_relapse() {
         site.degrade_node(3, Degradation::VeryLossyLink);
         site.run_load(2 * ONSET_DURATION);
         site.simulation.end_faults();
-        let hosted_counts: Vec<_> = (0..40)
+        let hosted_counts: Vec<_> = (0..70)
             .map(|_| {
                 site.run_load(SECOND);
                 site.count_hosted_cells(3)
@@ -491,7 +522,7 @@ fn cells_return_gradually_and_later_after_each_relapse() {
         first_index
     });
     let [first, second, third] = return_times;
-    assert!(first >= 5 && second >= first + 4 && third >= second + 9, "{return_times:?}");
+    assert!(first >= 12 && second >= first + 11 && third >= second + 23, "{return_times:?}");
     site.finish_run(&[3]);
 }
 
