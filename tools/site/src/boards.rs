@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellswarm_board::{
@@ -20,11 +21,14 @@ use cellswarm_board::{
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::disks::evict_directory;
 use crate::scenario::{Scenario, format_board_name};
 
 pub const MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 const SLOW_DISK_LIBRARY: &str = "libcellswarm_slow_disk.so";
 const PAGE_BYTES: usize = 4096;
+/// The time in which a killed node ends its last file operation.
+const EXIT_DELAY: Duration = Duration::from_millis(100);
 const LISTEN_PORT: u16 = 7400;
 const HTTP_PORT: u16 = 7401;
 pub const MQTT_PORT: u16 = 1883;
@@ -47,6 +51,8 @@ struct Board {
     command: Command,
     child: Option<Child>,
     hardware: Arc<Hardware>,
+    /// The data directory, if a power loss empties its page cache.
+    card_directory: Option<PathBuf>,
 }
 
 /// The parts of a board that outlive its node.
@@ -141,9 +147,11 @@ impl Boards {
             card.has_queue.store(scenario.use_cards, Relaxed);
             command.env("LD_PRELOAD", &library).env(CARD_PATH_VARIABLE, card.get_path());
             command.process_group(0);
+            let card_directory =
+                scenario.use_cards.then(|| paths.data_directory.join(format_board_name(index)));
             let hardware = Arc::new(Hardware { control_group, card });
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_file);
-            boards.boards.insert(index, Board { command, child: None, hardware });
+            boards.boards.insert(index, Board { command, child: None, hardware, card_directory });
             if index < scenario.board_count {
                 boards.start_node(index)?;
             }
@@ -167,12 +175,22 @@ impl Boards {
     }
 
     pub fn stop_node(&mut self, index: usize, signal: Signal) -> Result<()> {
-        let child = self.boards.get_mut(&index).and_then(|board| board.child.as_mut());
-        let Some(child) = child else { return Ok(()) };
+        let Some(Board { child: Some(child), card_directory, .. }) = self.boards.get_mut(&index)
+        else {
+            return Ok(());
+        };
         if self.process_ids.lock().remove(&index).is_some() {
             let status = child.try_wait()?;
             ensure!(status.is_none(), "board {index} has exited by itself ({status:?})");
             kill_process(Pid::from_child(child), signal)?;
+            if let Some(directory) = card_directory.clone().filter(|_| signal == Signal::KILL) {
+                std::thread::spawn(move || {
+                    std::thread::sleep(EXIT_DELAY);
+                    if let Err(error) = evict_directory(&directory) {
+                        eprintln!("cannot empty the page cache of board {index}: {error:#}");
+                    }
+                });
+            }
         }
         Ok(())
     }

@@ -329,6 +329,14 @@ impl Results {
         values.clone().map(|(_, value)| value).sum::<f64>() / values.count() as f64
     }
 
+    /// Returns the mean of a gauge per running board during the scenario.
+    pub fn get_board_mean(&self, name: &str) -> f64 {
+        let samples = self.samples.range(0..self.scenario.duration_seconds as i64);
+        let sum_metric =
+            |name: &str| samples.clone().filter_map(|(_, metrics)| metrics.get(name)).sum::<f64>();
+        sum_metric(name) / sum_metric("running_boards")
+    }
+
     /// Returns a counter's mean increase per second in `period`, or NaN without two samples.
     pub fn get_rate(&self, name: &str, period: RangeInclusive<f64>) -> f64 {
         let mut values =

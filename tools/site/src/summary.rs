@@ -88,11 +88,7 @@ fn compute_site_figures(results: &Results) -> Metrics {
         ("repair.copied_mib", results.get_mean_rate("snapshot_bytes_total") * duration / MEBIBYTE),
     ];
     let get_daily_gb = |name| get_node_rate(name) * SECONDS_PER_DAY / 1e9;
-    let get_mean_mib = |name| {
-        results.get_mean(name, &(0.0..duration))
-            / results.get_mean("running_boards", &(0.0..duration))
-            / MEBIBYTE
-    };
+    let get_mean_mib = |name| results.get_board_mean(name) / MEBIBYTE;
     let card_figures = [
         ("card.age_seconds", results.disk_age_seconds),
         ("card.busy_percent", get_node_rate("card_busy_seconds_total") * 100.0),

@@ -168,7 +168,6 @@ fn check_card(results: &Results) -> Verdict {
             details: "no card was measured".to_owned(),
         };
     };
-    let period = 0.0..results.scenario.duration_seconds;
     let get_rate = |name| results.get_mean_rate(name) / results.scenario.board_count as f64;
     let [read_rate, kernel_read_rate, write_rate, node_write_rate] = [
         "card_read_bytes_total",
@@ -177,9 +176,8 @@ fn check_card(results: &Results) -> Verdict {
         "disk_written_bytes_total",
     ]
     .map(get_rate);
-    let [limit_mib, executable_mib] = ["memory_limit_bytes", "executable_bytes"].map(|name| {
-        results.get_mean(name, &period) / results.get_mean("running_boards", &period) / MEBIBYTE
-    });
+    let [limit_mib, executable_mib] = ["memory_limit_bytes", "executable_bytes"]
+        .map(|name| results.get_board_mean(name) / MEBIBYTE);
     let details = format!(
         "a probe got {:.0} reads/s, {:.0} writes/s, {:.1} and {:.1} MB/s; a card read {:.0} kB/s \
          (the kernel counted {:.0}) and wrote {:.0} (the node counted {:.0}); the memory limit was \
