@@ -25,8 +25,8 @@ use crate::{StorageError, StorageResult};
 
 /// Each boot adds a segment. This many start a checkpoint, which bounds the manifest's length.
 const MAX_SEGMENT_COUNT: usize = 16;
-/// While a checkpoint runs, the active file and its memtable may grow to this multiple of their size.
-const MAX_GROWTH_FACTOR: u64 = 2;
+/// While a checkpoint runs, the active file and its memtable may grow to this fill.
+const MAX_FILL_PPM: u64 = FULL_PPM / 2 * 3;
 pub(crate) const FULL_PPM: u64 = 1_000_000;
 /// Bytes that stay unreadable for this many calls of `resume` are lost, which is corruption.
 const MAX_FAILED_READ_PROBE_COUNT: u32 = 60;
@@ -101,7 +101,7 @@ impl LogWriter {
 
     /// Returns true if appends must wait for the running checkpoint.
     pub fn is_backlogged(&mut self) -> bool {
-        let is_at_limit = |writer: &Self| writer.get_fill_ppm() >= MAX_GROWTH_FACTOR * FULL_PPM;
+        let is_at_limit = |writer: &Self| writer.get_fill_ppm() >= MAX_FILL_PPM;
         // Recovery does not look for the successor of an empty segment.
         if is_at_limit(self) && self.buffer.is_empty() && self.segment.entry_count > 0 {
             self.switch_file_if_due();

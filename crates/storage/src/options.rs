@@ -69,6 +69,10 @@ impl StoreOptions {
         self.log_bytes / 8 * 5
     }
 
+    pub(crate) fn get_chunk_cache_bytes(&self) -> u64 {
+        self.log_bytes / 2 * 3
+    }
+
     pub(crate) fn get_header_block_bytes(&self) -> usize {
         self.step_bytes as usize / 4
     }

@@ -8,6 +8,9 @@ use crate::data_file::{Extent, FileNumber};
 
 /// Bounds the scan of a chunk for one cell.
 const MAX_CELL_COUNT: u32 = 1024;
+/// A host evicts a smaller value as a whole, and so needs its chunks again. Apart from the large
+/// values, those are short, because a fold of small values is cheap and therefore frequent.
+const MAX_SMALL_BASE_BYTES: usize = 6 << 10;
 
 /// A serial number, and in the lowest bit whether this node is a first or second member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,15 +49,17 @@ impl Partition {
 pub(crate) struct FailoverGroup {
     first_member: Option<ReplicaId>,
     is_preferred_host: bool,
+    has_small_values: bool,
 }
 
 impl FailoverGroup {
     /// For values that are lost, whose config is unknown.
-    pub const UNKNOWN: Self = Self { first_member: None, is_preferred_host: false };
+    pub const UNKNOWN: Self = Self { first_member: None, is_preferred_host: false, has_small_values: false };
 
-    pub fn new(config: &Config, replica: ReplicaId) -> Self {
+    pub fn new(config: &Config, replica: ReplicaId, base_bytes: usize) -> Self {
         let is_preferred_host = config.get_rank(replica).is_some_and(|rank| rank <= 1);
-        Self { first_member: config.members.first().copied(), is_preferred_host }
+        let has_small_values = is_preferred_host && base_bytes <= MAX_SMALL_BASE_BYTES;
+        Self { first_member: config.members.first().copied(), is_preferred_host, has_small_values }
     }
 }
 

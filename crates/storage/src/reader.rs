@@ -15,8 +15,6 @@ use crate::operation::Operation;
 use crate::partition::PartitionId;
 use crate::shared::Shared;
 
-/// The chunk cache holds this multiple of a log file's length.
-const CACHE_FACTOR: u64 = 2;
 /// A partition with fewer recent loads does not get an early fold.
 const MIN_BUSY_LOAD_COUNT: u32 = 4;
 
@@ -163,7 +161,7 @@ impl Reader {
     /// Evicts the least recently used other partitions until `chunk` fits.
     fn insert_chunk(&mut self, shared: &Shared, id: PartitionId, extent: Extent, chunk: Vec<u8>) {
         let byte_count = u64::from(extent.length);
-        while self.cached_bytes + byte_count > CACHE_FACTOR * shared.options.log_bytes {
+        while self.cached_bytes + byte_count > shared.options.get_chunk_cache_bytes() {
             let others = self.partitions.iter_mut();
             let others = others.filter(|(other, cached)| **other != id && cached.byte_count > 0);
             let Some((_, oldest)) = others.min_by_key(|(_, cached)| cached.last_use) else {
@@ -192,7 +190,7 @@ impl Reader {
         );
         let busy_bytes: u64 = sizes.iter().map(|(byte_count, _)| byte_count).sum();
         if let Some(&(_, id)) = sizes.iter().max()
-            && busy_bytes > CACHE_FACTOR * shared.options.log_bytes * 2 / 3
+            && busy_bytes > shared.options.get_chunk_cache_bytes() * 2 / 3
         {
             state.request_fold(id);
         }

@@ -31,7 +31,7 @@ impl JobOutput {
     ) -> StorageResult<PartitionId> {
         let (group, is_hosted) = match Operation::decode(&mut &base[..]) {
             Ok(Operation::Replace { header, .. }) => (
-                FailoverGroup::new(&header.config, self.replica),
+                FailoverGroup::new(&header.config, self.replica, base.len()),
                 header.accepted.ballot.proposer == self.replica,
             ),
             _ => {
