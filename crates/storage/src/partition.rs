@@ -54,7 +54,8 @@ pub(crate) struct FailoverGroup {
 
 impl FailoverGroup {
     /// For values that are lost, whose config is unknown.
-    pub const UNKNOWN: Self = Self { first_member: None, is_preferred_host: false, has_small_values: false };
+    pub const UNKNOWN: Self =
+        Self { first_member: None, is_preferred_host: false, has_small_values: false };
 
     pub fn new(config: &Config, replica: ReplicaId, base_bytes: usize) -> Self {
         let is_preferred_host = config.get_rank(replica).is_some_and(|rank| rank <= 1);

@@ -6,6 +6,7 @@
 //! header, and takes only a copy of the value that it accepted, or of a later one. If it forgot
 //! what it had accepted, a majority that includes it could adopt a value that lacks a committed write.
 
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{LoadedValue, ReplicaId};
 
 use super::{CampaignReason, Replica, Role};
@@ -63,8 +64,11 @@ impl Replica {
 
     pub(super) fn handle_damaged_member(&mut self, context: &mut Context, member: ReplicaId) {
         if let Role::Candidate(candidate) = &self.role
-            && candidate.get_fetch().is_some_and(|(_, _, holder)| holder == member)
+            && let Some((ballot, ..)) = candidate.get_fetch().filter(|fetch| fetch.2 == member)
         {
+            if is_mutation_active("adopt_lower_value_than_damaged") {
+                return self.become_host(context, ballot, self.record.header().accepted);
+            }
             // The next majority excludes `member`.
             self.step_down();
             self.start_campaign(context, CampaignReason::Request);

@@ -108,6 +108,21 @@ fn replica_takes_no_older_value_than_it_has_accepted() {
     assert_eq!(cluster.call(7, "get", "").as_deref(), Ok("a"));
 }
 
+/// Node 3 promises the last write, and finds the damage only when the candidate fetches that value.
+#[cfg(debug_assertions)]
+#[test]
+fn candidate_adopts_no_lower_value_if_the_highest_is_damaged() {
+    let [correct, mutated] = [None, Some("adopt_lower_value_than_damaged")].map(|mutation| {
+        let mut cluster = commit_bad_delta(&[0, 3, 4], 3);
+        cellswarm_types::mutation::set_active_mutation(mutation);
+        set_running(&mut cluster, 0, false);
+        set_running(&mut cluster, 4, false);
+        cluster.call(7, "get", "")
+    });
+    assert_eq!(correct, Err(cellswarm_types::ErrorCode::Unavailable));
+    assert_eq!(mutated.as_deref(), Ok("a"));
+}
+
 /// Nodes 2 and 3 need node 1 for any new ballot, so they can offer only the value of the old one.
 #[test]
 fn replica_takes_a_later_value_from_below_its_promise() {

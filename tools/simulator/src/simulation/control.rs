@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cellswarm_checker::{NodeIndex, NodeOutage};
 use cellswarm_membership::{Mode, Profile};
-use cellswarm_storage::{DiskFault, MemoryFileSystem, OpenMode};
+use cellswarm_storage::{DiskFault, FileSystem, MemoryFileSystem, OpenMode};
 use cellswarm_types::Timestamp;
 
 use super::Simulation;
@@ -191,6 +191,22 @@ impl Simulation {
             (*has_damaged_data, *has_damaged_file) = (true, true);
             process.disk.may_have_damaged_values = true;
         }
+    }
+
+    /// Flips a bit of each occurrence of `bytes` in the data files of the stopped `node`.
+    pub fn corrupt_stored_bytes(&mut self, node: NodeIndex, bytes: &[u8]) {
+        let Node { file_system, has_damaged_file, .. } = &mut self.nodes[node];
+        let flip_bits = |content: &mut Vec<u8>| {
+            for offset in 0..content.len() {
+                content[offset] ^= u8::from(content[offset..].starts_with(bytes));
+            }
+        };
+        for name in file_system.list_files().expect("listing cannot fail in memory") {
+            if name.contains(".data-") {
+                file_system.corrupt_file(&name, flip_bits).expect("the file was just listed");
+            }
+        }
+        *has_damaged_file = true;
     }
 
     /// Ends every fault except the destruction of nodes.

@@ -70,6 +70,30 @@ fn damage_to_any_file_of_two_replicas_is_repaired() {
     }
 }
 
+/// The simulation fails by itself if that replica retires its ID.
+#[test]
+fn cell_waits_while_the_only_running_holder_of_a_write_has_a_damaged_value() {
+    let (mut simulation, members) =
+        start_swarm_with::<5>(Parameters { log_bytes: 2048, ..Parameters::default() });
+    isolate_nodes(&mut simulation, &members[..3]);
+    append_element(&mut simulation, members[0], 2);
+    simulation.run_for(5 * SECOND);
+    members[..3].iter().for_each(|&node| simulation.crash_node(node, Crash::Kill));
+    simulation.corrupt_stored_bytes(members[2], b"list-scripted");
+    simulation.heal_network();
+    simulation.start_node(members[2]);
+    let end_time = simulation.now() + 45 * SECOND;
+    while simulation.now() < end_time {
+        let list = read_list(&mut simulation, members[3]);
+        assert!(list.is_none(), "the cell continued from {list:?}");
+    }
+    assert!(simulation.get_statistics(members[2]).protocol.damaged_values_total > 0);
+    members[..2].iter().for_each(|&node| simulation.start_node(node));
+    simulation.run_liveness_phase();
+    assert_eq!(read_list(&mut simulation, members[2]), Some(vec![1, 2]));
+    simulation.verify_run();
+}
+
 /// Commits a write at three replicas, stops two of them, and lets `lose_data` damage the third.
 /// It also gets an image of that disk from before the write.
 fn check_lost_vote(
