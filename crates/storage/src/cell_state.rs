@@ -75,6 +75,22 @@ impl CellState {
             .unwrap_or_else(|| Self::Damaged(find_last_valid_value(operations, report_progress)))
     }
 
+    /// Returns the one operation that stores this state, unless the cell is absent.
+    pub fn encode_base(self) -> Option<Vec<u8>> {
+        let mut output = Vec::new();
+        match self {
+            Self::Absent => return None,
+            Self::Intact(header, value) => {
+                Operation::Replace { header, value: &value.encode() }.encode(&mut output)
+            }
+            Self::Damaged(last_valid) => {
+                Operation::Damaged { id: last_valid.id, value: &last_valid.value.encode() }
+                    .encode(&mut output)
+            }
+        }
+        Some(output)
+    }
+
     pub fn into_record(self) -> Option<(RecordHeader, Value)> {
         if let Self::Intact(header, value) = self { Some((*header, value)) } else { None }
     }

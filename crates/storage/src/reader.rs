@@ -13,7 +13,7 @@ use crate::data_file::{Extent, StoredFile, find_chunk_operations, locate_pages};
 use crate::memtable::Memtable;
 use crate::operation::Operation;
 use crate::partition::PartitionId;
-use crate::shared::Shared;
+use crate::shared::{FoldPriority, Shared};
 
 /// A partition with fewer recent loads does not get an early fold.
 const MIN_BUSY_LOAD_COUNT: u32 = 4;
@@ -117,7 +117,7 @@ impl Reader {
             // The fold records the damage, so that the next start knows of it.
             let mut shared_state = shared.lock_state();
             if !shared_state.catalog.damaged_cells.contains(&chain.cell) {
-                shared_state.requested_folds.insert(stored.partition);
+                shared_state.requested_folds.insert(stored.partition, FoldPriority::Urgent);
             }
         }
         Ok(state)
@@ -177,22 +177,28 @@ impl Reader {
     }
 
     /// Forgets the folded partitions except `current`. If the chunks of the busy ones would fill most
-    /// of the cache, asks for the fold of the largest, after which its loads need no chunk.
+    /// of the cache, asks for the folds of the largest, after which their loads need no chunk.
     fn relieve_cache(&mut self, shared: &Shared, current: PartitionId) {
         let mut state = shared.lock_state();
         let partitions = &state.catalog.partitions;
         self.retain_partitions(|id, _| id == current || partitions.contains_key(&id));
         let busy =
             self.partitions.iter().filter(|(_, cached)| cached.load_count >= MIN_BUSY_LOAD_COUNT);
-        let busy = busy.filter(|(id, _)| !state.requested_folds.contains(id));
-        let sizes = Vec::from_iter(
+        let mut sizes = Vec::from_iter(
             busy.filter_map(|(id, _)| Some((partitions.get(id)?.count_chunk_bytes(), *id))),
         );
-        let busy_bytes: u64 = sizes.iter().map(|(byte_count, _)| byte_count).sum();
-        if let Some(&(_, id)) = sizes.iter().max()
-            && busy_bytes > shared.options.get_chunk_cache_bytes() * 2 / 3
+        sizes.sort_unstable();
+        let mut busy_bytes: u64 = sizes.iter().map(|(byte_count, _)| byte_count).sum();
+        let cache_bytes = shared.options.get_chunk_cache_bytes();
+        while busy_bytes > cache_bytes * 2 / 3
+            && let Some((byte_count, id)) = sizes.pop()
         {
-            state.request_fold(id);
+            let is_urgent = busy_bytes > cache_bytes;
+            state.request_fold(
+                id,
+                if is_urgent { FoldPriority::Urgent } else { FoldPriority::Normal },
+            );
+            busy_bytes -= byte_count;
         }
     }
 

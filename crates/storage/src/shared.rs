@@ -1,6 +1,6 @@
 //! The state that the log writer, loads and maintenance share. No lock is held during I/O.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cellswarm_types::{CellId, ReplicaId};
@@ -17,6 +17,14 @@ use crate::{StorageError, StorageResult, StoreOptions, lock_mutex};
 
 /// A fold on request writes at most this multiple of the deltas that it folds.
 const MAX_REQUESTED_FOLD_AMPLIFICATION: u64 = 16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FoldPriority {
+    #[default]
+    Normal,
+    /// Loads or a repair wait for the fold, so it hardly pauses.
+    Urgent,
+}
 
 pub(crate) struct Shared {
     pub directory: Directory,
@@ -39,7 +47,7 @@ pub(crate) struct SharedState {
     pub active_segment: Segment,
     /// Covers the log up to the end of `active_segment`.
     pub log_parities: LogParities,
-    pub requested_folds: BTreeSet<PartitionId>,
+    pub requested_folds: BTreeMap<PartitionId, FoldPriority>,
     pub failure: Option<StorageError>,
 }
 
@@ -52,11 +60,12 @@ impl SharedState {
     }
 
     /// Asks for an early fold of the partition `id`, unless that would remove almost no deltas.
-    pub fn request_fold(&mut self, id: PartitionId) {
+    pub fn request_fold(&mut self, id: PartitionId, priority: FoldPriority) {
         if self.catalog.partitions.get(&id).is_some_and(|partition| {
             partition.count_chunk_bytes() * MAX_REQUESTED_FOLD_AMPLIFICATION >= partition.base_bytes
         }) {
-            self.requested_folds.insert(id);
+            let requested = self.requested_folds.entry(id).or_default();
+            *requested = priority.max(*requested);
         }
     }
 }
@@ -69,7 +78,7 @@ impl Shared {
     pub fn request_fold(&self, cell: CellId) {
         let mut state = self.lock_state();
         if let Some(id) = state.catalog.index.get(cell).map(|entry| entry.partition) {
-            state.request_fold(id);
+            state.request_fold(id, FoldPriority::Normal);
         }
     }
 

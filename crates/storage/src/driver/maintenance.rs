@@ -26,12 +26,12 @@ pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
             context.signal_failure(maintenance.run_scrub_step());
             scrub_deadline = now + SCRUB_INTERVAL;
         } else if maintenance.has_work() {
-            let is_fold_requested = maintenance.is_fold_requested();
+            let has_urgent_fold = maintenance.has_urgent_fold();
             let get_urgency = || {
                 let log_fill =
                     context.log_fill_ppm.load(Ordering::Relaxed) as f64 / FULL_PPM as f64;
                 let is_closed = context.is_log_closed.load(Ordering::Acquire);
-                if is_closed { 1.0 } else { compute_urgency(log_fill, is_fold_requested) }
+                if is_closed { 1.0 } else { compute_urgency(log_fill, has_urgent_fold) }
             };
             let events = maintenance.run_step(&mut || pacer.pause_if_due(get_urgency));
             for event in context.signal_failure(events).unwrap_or_default() {

@@ -9,8 +9,8 @@ const FINAL_FILL_FRACTION: f64 = 0.8;
 const WORK_SLICE: Duration = Duration::from_micros(700);
 const MIN_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
-/// Memory or loads wait for a requested fold.
-const REQUESTED_FOLD_URGENCY: f64 = 0.6;
+/// Loads or a repair wait for an urgent fold.
+const URGENT_FOLD_URGENCY: f64 = 0.9;
 
 pub(super) struct MaintenancePacer {
     slice_start_time: Instant,
@@ -32,9 +32,9 @@ impl MaintenancePacer {
 }
 
 /// Returns the fraction of each pause to skip. `log_fill` is 0 unless a checkpoint is due.
-pub(super) fn compute_urgency(log_fill: f64, is_fold_requested: bool) -> f64 {
+pub(super) fn compute_urgency(log_fill: f64, has_urgent_fold: bool) -> f64 {
     (log_fill / FINAL_FILL_FRACTION)
-        .clamp(if is_fold_requested { REQUESTED_FOLD_URGENCY } else { 0.0 }, 1.0)
+        .clamp(if has_urgent_fold { URGENT_FOLD_URGENCY } else { 0.0 }, 1.0)
 }
 
 /// The pause grows with `work_duration`, so that commits get a slow device half of the time.

@@ -1,5 +1,5 @@
 //! A checkpoint: writes the operations of the inactive log file as one data file, so that this log
-//! file can be reused. It sorts operations, and applies none to a value.
+//! file can be reused. It sorts operations, and reads no value from the disk.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use cellswarm_types::CellId;
 use super::JobContext;
 use crate::StorageResult;
 use crate::catalog::Catalog;
+use crate::cell_state::CellState;
 use crate::data_file::{EntryKind, FileNumber};
 use crate::headers::HeaderBlock;
 use crate::memtable::Memtable;
@@ -70,6 +71,13 @@ impl Checkpoint {
         } else if let Ok(Operation::Tombstone(_)) = Operation::decode(&mut &base[..]) {
             self.removed_cells.push(cell);
             None
+        } else if updates.len() >= base.len() {
+            // A new cell's state arrives as a delta, and its partition must be chosen by that size.
+            let operations = [base, &updates].concat();
+            let state = CellState::from_operations(&operations, context.report_progress);
+            let base = state.encode_base().expect("the operations start with a value");
+            context.output.write_base(context.allocator, cell, &base)?;
+            return Ok(operations.len() as u64);
         } else {
             Some(context.output.write_base(context.allocator, cell, base)?)
         };

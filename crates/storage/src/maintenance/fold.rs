@@ -10,7 +10,7 @@ use crate::catalog::Catalog;
 use crate::cell_index::IndexEntry;
 use crate::cell_state::CellState;
 use crate::data_file::{Extent, FileNumber, StoredFile, list_chunk_cells};
-use crate::operation::{Operation, decode_bytes, decode_cell, encode_bytes, encode_cell};
+use crate::operation::{decode_bytes, decode_cell, encode_bytes, encode_cell};
 use crate::partition::PartitionId;
 use crate::reader::encode_gap;
 use crate::{StorageResult, StoreOptions};
@@ -151,19 +151,8 @@ impl Fold {
         let byte_count = operations.len() as u64;
         if operations.len() > base_bytes {
             let state = CellState::from_operations(&operations, context.report_progress);
-            operations.clear();
-            match state {
-                CellState::Intact(header, value) => {
-                    Operation::Replace { header, value: &value.encode() }.encode(&mut operations)
-                }
-                CellState::Damaged(last_valid) => {
-                    let (id, value) = (last_valid.id, &last_valid.value.encode());
-                    Operation::Damaged { id, value }.encode(&mut operations)
-                }
-                CellState::Absent => {
-                    unreachable!("no data file holds a tombstone among its values")
-                }
-            }
+            operations =
+                state.encode_base().expect("no data file has a tombstone among its values");
         }
         context.output.write_base(context.allocator, entry.cell, &operations)?;
         Ok(byte_count)

@@ -13,6 +13,7 @@ mod output;
 mod schedule;
 mod scrub;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use cellswarm_types::mutation::is_mutation_active;
@@ -26,7 +27,7 @@ use crate::data_file::{FileKind, FileNumber, FileWriter};
 use crate::headers::{HeaderBlock, HeaderMerge};
 use crate::manifest::Manifest;
 use crate::partition::{PartitionAllocator, PartitionId};
-use crate::shared::{Shared, SharedState};
+use crate::shared::{FoldPriority, Shared, SharedState};
 use crate::{StorageEvent, StorageResult};
 
 /// A partition under more pressure takes no new base, which it would soon have to rewrite.
@@ -77,8 +78,6 @@ pub(crate) struct Maintenance {
     /// The next fold by the schedule, with its pressure.
     due_fold: Option<(PartitionId, f64)>,
     is_header_merge_due: bool,
-    /// True while a fold runs that a load, a host or the scrub has asked for.
-    is_fold_requested: bool,
     /// True if a job has removed files since the last call of [`Self::record_synced_position`].
     has_removed_files: bool,
     events: Vec<StorageEvent>,
@@ -98,7 +97,6 @@ impl Maintenance {
             job: None,
             due_fold: None,
             is_header_merge_due: false,
-            is_fold_requested: false,
             has_removed_files: false,
             events: Vec::new(),
             needs_cleanup: false,
@@ -119,8 +117,10 @@ impl Maintenance {
                 || !state.requested_folds.is_empty())
     }
 
-    pub fn is_fold_requested(&self) -> bool {
-        self.is_fold_requested
+    /// True if an urgent fold runs, or waits for the current job.
+    pub fn has_urgent_fold(&self) -> bool {
+        let state = self.shared.lock_state();
+        state.requested_folds.values().any(|&priority| priority == FoldPriority::Urgent)
     }
 
     /// Advances the current or next job by about `step_bytes`. `report_progress` may block.
@@ -203,7 +203,8 @@ impl Maintenance {
         let Shared { directory, replica, options, .. } = &*self.shared;
         let mut state = self.shared.lock_state();
         let SharedState { catalog, closed_memtable, requested_folds, .. } = &mut *state;
-        requested_folds.retain(|id| catalog.partitions.contains_key(id));
+        requested_folds.retain(|id, _| catalog.partitions.contains_key(id));
+        let requested_fold = requested_folds.iter().min_by_key(|&(_, &priority)| Reverse(priority));
         let schedule = FoldSchedule::new(catalog, options, *replica);
         self.allocator.close_partitions(|id, _| {
             let partition = catalog.partitions.get(&id);
@@ -213,10 +214,9 @@ impl Maintenance {
         });
         let overdue_fold = self.due_fold.filter(|&(_, pressure)| pressure >= OVERDUE_PRESSURE);
         let next_fold = (overdue_fold.map(|(id, _)| id))
-            .or(requested_folds.first().copied())
+            .or(requested_fold.map(|(&id, _)| id))
             .or(self.due_fold.map(|(id, _)| id));
         let mut capacity_bytes = schedule.get_partition_bytes();
-        self.is_fold_requested = false;
         let (job, kind) = if self.is_header_merge_due {
             (Job::HeaderMerge(HeaderMerge::new(catalog)), FileKind::HeaderTable)
         } else if let (Some(memtable), None) = (closed_memtable, overdue_fold) {
@@ -228,7 +228,6 @@ impl Maintenance {
                 open_id == id || open_bytes + base_bytes > capacity_bytes
             });
             capacity_bytes += capacity_bytes / 2;
-            self.is_fold_requested = requested_folds.contains(&id);
             (Job::Fold(Fold::new(catalog, id, options)), FileKind::Fold)
         } else {
             return Ok(None);

@@ -16,6 +16,9 @@ use crate::partition::{Partition, PartitionId};
 const PREFERRED_HOST_CHUNK_RATIO: f64 = 1.0;
 /// The same for the partitions that this node rarely loads.
 const FOLLOWER_CHUNK_RATIO: f64 = 2.0;
+/// A takeover reads one chunk of each checkpoint, so such a partition spans only this part of
+/// `max_checkpoint_count`.
+const PREFERRED_HOST_AGE_FRACTION: f64 = 0.4;
 /// From this pressure on, a fold precedes a checkpoint, which finally makes appends wait.
 pub(super) const OVERDUE_PRESSURE: f64 = 1.5;
 /// Data files may take this multiple of the bases' length, and [`SPARE_LOG_COUNT`] log files more.
@@ -49,11 +52,14 @@ impl<'a> FoldSchedule<'a> {
     pub fn compute_pressure(&self, id: PartitionId, partition: &Partition) -> f64 {
         let hash = xxh3_64_with_seed(&id.serial_number().to_le_bytes(), self.replica.0);
         let random_fraction = (hash >> 32) as f64 / f64::from(u32::MAX);
-        let ratio =
-            if id.is_preferred_host() { PREFERRED_HOST_CHUNK_RATIO } else { FOLLOWER_CHUNK_RATIO };
+        let (ratio, age_fraction) = match id.is_preferred_host() {
+            true => (PREFERRED_HOST_CHUNK_RATIO, PREFERRED_HOST_AGE_FRACTION),
+            false => (FOLLOWER_CHUNK_RATIO, 1.0),
+        };
         let base_bytes = partition.base_bytes.max(self.options.partition_bytes / 4);
         let max_chunk_bytes = base_bytes as f64 * ratio * (0.6 + 0.8 * random_fraction);
-        let max_age = self.options.max_checkpoint_count as f64 * (0.6 + 0.4 * random_fraction);
+        let max_age =
+            self.options.max_checkpoint_count as f64 * age_fraction * (0.6 + 0.4 * random_fraction);
         let age = partition.oldest_checkpoint.map_or(0, |oldest| {
             self.checkpoint_files.len()
                 - self.checkpoint_files.partition_point(|&file| file < oldest)

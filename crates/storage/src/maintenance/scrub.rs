@@ -11,7 +11,7 @@ use crate::directory::DataFile;
 use crate::entry::EntryScanner;
 use crate::file_name::{Format, IDENTITY_FILE_NAME};
 use crate::segment::Segment;
-use crate::shared::Shared;
+use crate::shared::{FoldPriority, Shared};
 
 /// The next log entry to verify.
 #[derive(Clone, Copy)]
@@ -169,7 +169,7 @@ fn handle_damaged_entry(
         EntryKind::HeaderBlock if catalog.files[&extent.file].header_blocks.is_empty() => None,
         EntryKind::HeaderBlock => return Err(error),
     };
-    state.requested_folds.extend(partition);
+    state.requested_folds.extend(partition.map(|id| (id, FoldPriority::Urgent)));
     tracing::warn!(%error, "the scrub found damage; the disk may be failing");
     Ok(())
 }
