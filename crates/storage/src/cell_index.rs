@@ -5,9 +5,10 @@ use cellswarm_types::CellId;
 use crate::data_file::{Extent, FileNumber};
 use crate::partition::PartitionId;
 
-/// Cell IDs are hashes, so their highest bits fill the buckets evenly.
-const BUCKET_BITS: u32 = 7;
-const MIN_BUCKET_GROWTH: usize = 4;
+/// Cell IDs are hashes, so their highest bits fill the buckets evenly. The growth of larger buckets
+/// would fragment the heap.
+const BUCKET_BITS: u32 = 11;
+const MIN_BUCKET_GROWTH: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct IndexEntry {

@@ -161,13 +161,6 @@ impl StoredFile {
     pub fn verify_entry<'a>(&self, extent: Extent, entry: &'a [u8]) -> Option<&'a [u8]> {
         self.source.is_valid(extent.offset, entry).then(|| &entry[HEADER_BYTES..])
     }
-
-    /// Leaves the page cache to the values that this node hosts.
-    pub fn evict_entry(&self, extent: Extent) {
-        let start = u64::from(extent.offset) / self.page_bytes * self.page_bytes;
-        let end = u64::from(extent.offset + extent.length).next_multiple_of(self.page_bytes);
-        self.source.file.evict_cache(start, end - start);
-    }
 }
 
 /// Writes a data file in whole pages, and syncs every few, so that no sync delays a commit for long.

@@ -85,7 +85,6 @@ impl HeaderCursor {
                 Err(_) if is_mutation_active("ignore_damaged_headers") => continue,
                 result => result?,
             };
-            self.file.evict_entry(extent);
             (self.block, self.offset) = (HeaderBlock { bytes, ..HeaderBlock::default() }, 0);
         }
         let cell = decode_cell(&mut &self.block.bytes[self.offset..]);

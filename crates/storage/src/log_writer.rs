@@ -171,7 +171,6 @@ impl LogWriter {
         if !is_mutation_active("skip_fsync") {
             self.segment.source.file.sync_data()?;
         }
-        self.evict_written_pages(length);
         self.commit_offset += length;
         let mut state = self.shared.lock_state();
         state.log_parities[usize::from(self.segment.descriptor.is_in_second_file)]
@@ -187,15 +186,6 @@ impl LogWriter {
         statistics.record_count += position - previous;
         statistics.log_bytes += length;
         Ok(position)
-    }
-
-    /// Only a recovery reads the log, so its pages would waste the page cache.
-    fn evict_written_pages(&self, commit_bytes: u64) {
-        let step_bytes = self.shared.options.step_bytes;
-        let end_offset = (self.commit_offset + commit_bytes) / step_bytes * step_bytes;
-        if end_offset > self.commit_offset {
-            self.segment.source.file.evict_cache(0, end_offset);
-        }
     }
 
     /// Extends the file with zeros, so that the following commits change no file-system metadata.

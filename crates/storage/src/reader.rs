@@ -152,7 +152,6 @@ impl Reader {
                 None if is_mutation_active("ignore_lost_chunk") => {}
                 None => operations.extend(encode_gap()),
             }
-            file.evict_entry(*extent);
             report_progress();
         }
         Ok(())

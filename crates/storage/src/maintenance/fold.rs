@@ -93,7 +93,6 @@ impl Fold {
             payload.shrink_to_fit();
             payload
         });
-        file.evict_entry(extent);
         self.loaded_chunks.push(LoadedChunk { extent, payload, offset: 0 });
         Ok(extent.length.into())
     }

@@ -80,6 +80,8 @@ pub(crate) struct Maintenance {
     is_header_merge_due: bool,
     /// True if a job has removed files since the last call of [`Self::record_synced_position`].
     has_removed_files: bool,
+    /// The length of the active log file that is evicted from the page cache, in `step_bytes`.
+    evicted_step_count: u64,
     events: Vec<StorageEvent>,
     /// True after a failed step, which may have left a partial file or a damaged manifest copy.
     needs_cleanup: bool,
@@ -98,6 +100,7 @@ impl Maintenance {
             due_fold: None,
             is_header_merge_due: false,
             has_removed_files: false,
+            evicted_step_count: 0,
             events: Vec::new(),
             needs_cleanup: false,
             scrub: Scrub::default(),
@@ -154,6 +157,7 @@ impl Maintenance {
             {
                 return Ok(());
             }
+            this.evict_log();
             this.update_manifest();
             this.manifest.write_copy(&this.shared.directory)
         })
@@ -268,6 +272,16 @@ impl Maintenance {
         self.events
             .extend((!hosted_bases.is_empty()).then_some(StorageEvent::Folded(hosted_bases)));
         Ok(())
+    }
+
+    /// Only a recovery reads the log, so its pages would waste the page cache. An eviction can wait
+    /// for every CPU, and therefore happens neither in a commit nor in a load.
+    fn evict_log(&mut self) {
+        let segment = self.shared.lock_state().active_segment.clone();
+        let step_count = segment.end_offset / self.shared.options.step_bytes;
+        if std::mem::replace(&mut self.evicted_step_count, step_count) < step_count {
+            segment.source.file.evict_cache(0, step_count * self.shared.options.step_bytes);
+        }
     }
 
     /// This frees their blocks, which is I/O, and so happens outside the lock.
