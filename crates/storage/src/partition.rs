@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::data_file::{Extent, FileNumber};
 
 /// Bounds the scan of a chunk for one cell.
-const MAX_CELL_COUNT: u32 = 1024;
+pub(crate) const MAX_CELL_COUNT: u32 = 1024;
 /// A host evicts a smaller value as a whole, and so needs its chunks again. Apart from the large
 /// values, those are short, because a fold of small values is cheap and therefore frequent.
 const MAX_SMALL_BASE_BYTES: usize = 6 << 10;
@@ -73,19 +73,24 @@ struct OpenPartition {
 /// Assigns each new base to the one open partition of its group. That alone creates, splits and
 /// merges partitions, and moves a cell whose config has changed.
 pub(crate) struct PartitionAllocator {
-    open_partitions: FxHashMap<FailoverGroup, OpenPartition>,
+    /// By group, and by whether only the current job may add to the partition.
+    open_partitions: FxHashMap<(FailoverGroup, bool), OpenPartition>,
+    is_job_exclusive: bool,
     next_serial_number: u32,
 }
 
 impl PartitionAllocator {
     /// No file may name a partition with `next_serial_number` or a higher one.
     pub fn new(next_serial_number: u32) -> Self {
-        Self { open_partitions: FxHashMap::default(), next_serial_number }
+        Self { open_partitions: FxHashMap::default(), is_job_exclusive: false, next_serial_number }
     }
 
-    /// Closes the partitions for whose ID and length of bases `is_closed` returns true.
-    pub fn close_partitions(&mut self, is_closed: impl Fn(PartitionId, u64) -> bool) {
-        self.open_partitions.retain(|_, open| !is_closed(open.id, open.base_bytes));
+    /// Keeps the partitions open for which `stays_open` returns true. An exclusive job shares no
+    /// partition with another job, so that a full partition is not spread over several.
+    pub fn start_job(&mut self, is_exclusive: bool, stays_open: impl Fn(PartitionId) -> bool) {
+        self.is_job_exclusive = is_exclusive;
+        self.open_partitions
+            .retain(|&(_, was_exclusive), open| !was_exclusive && stays_open(open.id));
     }
 
     /// A partition takes no further base once it has `capacity_bytes`.
@@ -95,7 +100,8 @@ impl PartitionAllocator {
         base_bytes: u64,
         capacity_bytes: u64,
     ) -> PartitionId {
-        let open = self.open_partitions.entry(group).or_insert_with(|| {
+        let key = (group, self.is_job_exclusive);
+        let open = self.open_partitions.entry(key).or_insert_with(|| {
             let id = PartitionId(self.next_serial_number << 1 | u32::from(group.is_preferred_host));
             self.next_serial_number += 1;
             OpenPartition { id, cell_count: 0, base_bytes: 0 }
@@ -104,7 +110,7 @@ impl PartitionAllocator {
         open.base_bytes += base_bytes;
         let id = open.id;
         if open.base_bytes >= capacity_bytes || open.cell_count >= MAX_CELL_COUNT {
-            self.open_partitions.remove(&group);
+            self.open_partitions.remove(&key);
         }
         id
     }

@@ -17,6 +17,8 @@ pub struct StorageStatistics {
     pub record_count: u64,
     pub checkpoint_count: u64,
     pub fold_count: u64,
+    /// The current number, as of the last job.
+    pub partition_count: u64,
     /// Reads of any file, whether or not the page cache answers them.
     pub read_count: u64,
     pub read_bytes: u64,

@@ -26,12 +26,12 @@ use self::scrub::Scrub;
 use crate::data_file::{FileKind, FileNumber, FileWriter};
 use crate::headers::{HeaderBlock, HeaderMerge};
 use crate::manifest::Manifest;
-use crate::partition::{PartitionAllocator, PartitionId};
+use crate::partition::{MAX_CELL_COUNT, Partition, PartitionAllocator, PartitionId};
 use crate::shared::{FoldPriority, Shared, SharedState};
 use crate::{StorageEvent, StorageResult};
 
 /// A partition under more pressure takes no new base, which it would soon have to rewrite.
-const MAX_OPEN_PRESSURE: f64 = 0.25;
+const MAX_OPEN_PRESSURE: f64 = 0.5;
 
 struct JobContext<'a> {
     shared: &'a Shared,
@@ -210,32 +210,32 @@ impl Maintenance {
         requested_folds.retain(|id, _| catalog.partitions.contains_key(id));
         let requested_fold = requested_folds.iter().min_by_key(|&(_, &priority)| Reverse(priority));
         let schedule = FoldSchedule::new(catalog, options, *replica);
-        self.allocator.close_partitions(|id, _| {
-            let partition = catalog.partitions.get(&id);
-            partition.is_none_or(|partition| {
-                schedule.compute_pressure(id, partition) > MAX_OPEN_PRESSURE
-            })
-        });
         let overdue_fold = self.due_fold.filter(|&(_, pressure)| pressure >= OVERDUE_PRESSURE);
         let next_fold = (overdue_fold.map(|(id, _)| id))
             .or(requested_fold.map(|(&id, _)| id))
             .or(self.due_fold.map(|(id, _)| id));
-        let mut capacity_bytes = schedule.get_partition_bytes();
+        let (mut capacity_bytes, mut folded_id, mut is_exclusive) =
+            (schedule.get_partition_bytes(), None, false);
         let (job, kind) = if self.is_header_merge_due {
             (Job::HeaderMerge(HeaderMerge::new(catalog)), FileKind::HeaderTable)
         } else if let (Some(memtable), None) = (closed_memtable, overdue_fold) {
             (Job::Checkpoint(Checkpoint::new(memtable.clone())), FileKind::Checkpoint)
         } else if let Some(id) = next_fold {
-            // The cells join an open partition if all of them fit, and split only after real growth.
-            let base_bytes = catalog.partitions[&id].base_bytes;
-            self.allocator.close_partitions(|open_id, open_bytes| {
-                open_id == id || open_bytes + base_bytes > capacity_bytes
-            });
+            // Small partitions merge, and a large one splits only after real growth.
+            let Partition { base_bytes, cell_count, .. } = catalog.partitions[&id];
+            (folded_id, is_exclusive) =
+                (Some(id), 2 * base_bytes >= capacity_bytes || 2 * cell_count >= MAX_CELL_COUNT);
             capacity_bytes += capacity_bytes / 2;
             (Job::Fold(Fold::new(catalog, id, options)), FileKind::Fold)
         } else {
             return Ok(None);
         };
+        self.allocator.start_job(is_exclusive, |id| {
+            let partition = catalog.partitions.get(&id).filter(|_| folded_id != Some(id));
+            partition.is_some_and(|partition| {
+                schedule.compute_pressure(id, partition) <= MAX_OPEN_PRESSURE
+            })
+        });
         drop(state);
         let number = self.next_file_number;
         self.next_file_number += 1;
@@ -291,6 +291,7 @@ impl Maintenance {
     }
 
     fn update_schedule(&mut self, SharedState { catalog, .. }: &SharedState) {
+        self.shared.directory.lock_statistics().partition_count = catalog.partitions.len() as u64;
         let options = &self.shared.options;
         self.due_fold = FoldSchedule::new(catalog, options, self.shared.replica).select_partition();
         let header_files = catalog.files.values().filter(|file| !file.header_blocks.is_empty());

@@ -150,6 +150,27 @@ fn maintenance_and_disk_use_are_steady_and_do_not_grow_with_age() {
     }
 }
 
+/// Each start closes the open partitions, so cells that are created one per boot lie apart.
+#[test]
+fn small_partitions_merge_while_large_ones_are_folded() {
+    let mut board = Board::new(1);
+    (0..50).for_each(|_| board.write_round());
+    let initial_count = board.store.get_statistics().partition_count;
+    for index in 0..40 {
+        let (mut header, value) = (Box::new(create_header(5000 + index)), Value::default());
+        header.config = board.create_config(0);
+        board.cells.push((header.name.id(), value.clone(), DeltaBuilder::default()));
+        board.store.append_record(&LogRecord::Replace { header, value: value.encode() });
+        (0..3).for_each(|_| board.write_round());
+        board.restart_store();
+    }
+    let fragmented_count = board.store.get_statistics().partition_count;
+    (0..400).for_each(|_| board.write_round());
+    let final_count = board.store.get_statistics().partition_count;
+    assert!(fragmented_count >= initial_count + 20, "{initial_count}, {fragmented_count}");
+    assert!(final_count <= initial_count + 5, "{initial_count}, {fragmented_count}, {final_count}");
+}
+
 #[test]
 fn replicas_with_equal_records_fold_at_different_times() {
     let [first, second] = [1, 2].map(|seed| {
