@@ -70,7 +70,7 @@ impl StoreOptions {
     }
 
     pub(crate) fn get_chunk_cache_bytes(&self) -> u64 {
-        self.log_bytes / 2 * 3
+        self.log_bytes
     }
 
     pub(crate) fn get_header_block_bytes(&self) -> usize {
