@@ -1,5 +1,7 @@
 # Storage: a reused log and snapshots that defer folding
 
+The snapshots described here are replaced by [partitions](partitioned-store.md).
+
 ## Problem
 
 A node holds 833 to 50,000 replicas, 13 to 160 MB, in a process of 64 MiB. Followers append deltas of about 80 bytes without loading the value,
