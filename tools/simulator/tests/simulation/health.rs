@@ -522,7 +522,10 @@ fn cells_return_gradually_and_later_after_each_relapse() {
         first_index
     });
     let [first, second, third] = return_times;
-    assert!(first >= 12 && second >= first + 11 && third >= second + 23, "{return_times:?}");
+    assert!(
+        (12..24).contains(&first) && (24..48).contains(&second) && third >= 48,
+        "{return_times:?}"
+    );
     site.finish_run(&[3]);
 }
 
