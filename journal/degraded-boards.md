@@ -34,7 +34,8 @@ The disk's 1 s stall, `is_transfer_progressing`, `is_majority_catching_up` and t
 - **A pause that ended one slot** made three seconds take six with pauses of 700 ms.
 - **The wait since the last commit** is near zero when commits are pipelined, so timeouts did not follow slow disks. The time from the proposal does.
 - **With slow disks, cells kept moving for 20 s after one crash.** Candidates overtook each other during their own syncs, and each hand-over to a better host stopped the cell for 7 s. The exclusive grant now follows the commit time, and such hand-overs wait.
-- **The verdict alone cannot rescue a stopped disk.** A random seed had a stalled host in a swarm of three in which another node was already degraded. An absolute limit of 2.5 s, or three usual syncs, is back.
+- **The verdict alone cannot rescue a stopped disk.** A random seed had a stalled host in a swarm of three in which another node was already degraded. An absolute limit of 2.5 s is back, for reads only.
+  Applied to syncs too, it made all five real nodes resign at 1.1 s per sync, probably because the store sometimes needs several for one commit.
 - **Timers underestimate the wait for the CPU,** because they are sparse. A real board at a quarter of its quota was never marked, and 13% of its cells' calls stayed late. The kernel's arrival times of datagrams are now used, with a floor of 20 ms instead of 30.
 - **A probation of 5 s** let cells return between stalls that recurred every 10 s.
 - **The balancer took cells back in each half second that was quiet by chance.** It now admits against a decaying peak.
@@ -62,7 +63,9 @@ In the second run the lateness was spread over healthy hosts, and the cause was 
 
 ## Not done
 
-- Target C has not been run with this. Trace the late calls of healthy hosts in the run above first.
+- **Target C is not held.** One run of 5 minutes on 300 boards, before the arrival times and early shedding, with 11% steal time: 44 of 53 degraded hosts were on time after 5 s (0.5.0: 11), and 54 of 271 windows were held (0).
+  A quarter of the CPU left 20% of its cells' messages late, a slow link 8%, and delay 8.5%. Eight boards ran out of memory after the strip loss.
+- In a run of target B on that build, one healthy board on a slow VM marked itself `slow_link`. The cause is unknown; the tunnel between the VMs may have been late.
 - The cost at the usual load was not measured against the previous commit. By construction it is two samples of the CPU time a second, and about 7 probes after each late answer to gossip.
 - *Slower* is detected at a mean wait of 12 ms, which is close to saturation, because the event loop's own pauses hide shorter waits. The kernel's run-queue time (`/proc/thread-self/schedstat`) would be an earlier signal.
 - Hand-overs to a board that has recovered load their values from its card. Their share of the late calls is unknown.

@@ -11,11 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::StateFile;
 
-/// A disk without progress for this long has stopped, whatever its peers do. One that is merely slow
-/// is left to the health monitor,
-const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
-/// so the timeout is at least this many of its usual syncs.
-const SYNCS_PER_STALL: u32 = 3;
+/// A host commits without its own vote, and one commit may need several syncs. So a disk that is
+/// merely slow is left to the health monitor.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A host cannot run a cell without its value, so a stopped load ends its claims sooner,
+const LOAD_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// but only after this many of the disk's usual syncs, behind which the load may wait.
+const SYNCS_PER_LOAD_STALL: u32 = 5;
 /// The write of a state file syncs the file and its directory.
 const SYNCS_PER_FILE_WRITE: u32 = 2;
 /// After this long without a sync of the log, the writes of state files show the disk's speed.
@@ -26,7 +28,7 @@ const SYNC_SAMPLE_LIFETIME: Duration = Duration::from_millis(400);
 #[serde(rename_all = "snake_case")]
 pub enum DiskHealth {
     Healthy,
-    /// A sync or load has made no progress for 2.5 s, or the write queue is at capacity.
+    /// A sync or load has stopped making progress, or the write queue is at capacity.
     Stalled,
     Full,
     Failed,
@@ -191,9 +193,10 @@ impl DiskQueue {
     }
 
     pub fn get_health(&self, now: Timestamp) -> DiskHealth {
+        let load_timeout = LOAD_STALL_TIMEOUT.max(self.usual_sync_duration * SYNCS_PER_LOAD_STALL);
         let is_stalled = self.unsynced_bytes > UNSYNCED_LOG_BYTES
-            || self.get_stall_duration(now)
-                > STALL_TIMEOUT.max(self.usual_sync_duration * SYNCS_PER_STALL);
+            || self.get_stall_duration(now) > STALL_TIMEOUT
+            || (self.pending_load_count > 0 && now - self.load_progress_time > load_timeout);
         let failure = self.file_failures.into_iter().fold(self.failure, Option::or);
         failure.unwrap_or(if is_stalled { DiskHealth::Stalled } else { DiskHealth::Healthy })
     }
@@ -229,13 +232,16 @@ mod tests {
     }
 
     #[test]
-    fn stall_timeout_follows_repeated_slow_syncs_but_not_a_single_one() {
+    fn load_timeout_follows_repeated_slow_syncs_but_not_a_single_one() {
         let (mut disk, mut now) = (DiskQueue::new(0), Timestamp(0));
         let healths = [(); 3].map(|()| {
             let position = disk.append_record(now, create_record());
-            now = now + 2 * STALL_TIMEOUT;
+            assert_eq!(disk.get_health(now + 2 * LOAD_STALL_TIMEOUT), DiskHealth::Healthy);
+            disk.request_value(now, CellId(1), 1);
+            now = now + 2 * LOAD_STALL_TIMEOUT;
             let health = disk.get_health(now);
             disk.handle_sync(now, position);
+            disk.handle_load(now);
             health
         });
         assert_eq!(healths, [DiskHealth::Stalled, DiskHealth::Stalled, DiskHealth::Healthy]);
