@@ -11,7 +11,7 @@ use std::sync::mpsc::Sender;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation, KeyRange,
+    CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation,
     MAX_EFFECT_PAYLOAD_BYTES, RunOutcome, RunStatus, StateMiss, Table, TimerSchedule, TimerSetting,
 };
 use serde::Deserialize;
@@ -21,6 +21,7 @@ use crate::EngineParameters;
 use crate::failing_timers::{DOSE_METHOD, FailingTimers, add_dose, check_doses};
 use crate::random::Random;
 use crate::relay::{SWITCH_METHOD, switch_relay_on};
+use crate::rows::{change_rows, find_evicted_keys};
 use crate::time_check::{CLOCK_TYPE, TimeCheck, run_clock_method};
 
 const EMITTED_KEY: &str = "list-emitted";
@@ -74,11 +75,10 @@ impl Engine for NativeEngine {
     }
 
     fn run_handler(&mut self, mut invocation: Invocation) -> RunStatus {
-        if let Some(keys) = find_evicted_keys(&invocation) {
-            return RunStatus::Finished(RunOutcome::from_miss(
-                1,
-                StateMiss { keys, random_seed: 0 },
-            ));
+        if let Some(keys) = find_evicted_keys(&invocation, self.parameters.row_count) {
+            let miss = StateMiss { keys, random_seed: invocation.random_seed };
+            let is_deferred = self.random.draw_bool(self.parameters.deferral_probability);
+            return self.finish_run(invocation.run_id, RunOutcome::from_miss(1, miss), is_deferred);
         }
         let fired_timer = self.time_check.check_invocation(&mut invocation);
         if self.state.is_unusable.get() {
@@ -116,17 +116,19 @@ impl Engine for NativeEngine {
             result.map(|effects| self.time_check.stamp_effects(&invocation, fired_timer, effects));
         let has_read_time = invocation.cell.type_name() == CLOCK_TYPE;
         let outcome = RunOutcome { has_read_time, ..RunOutcome::new(1, result) };
-        if !is_deferred {
-            return RunStatus::Finished(outcome);
-        }
-        self.deferred_outcomes
-            .send((invocation.run_id, outcome))
-            .expect("the process owns the receiver");
-        RunStatus::Deferred
+        self.finish_run(invocation.run_id, outcome, is_deferred)
     }
 }
 
 impl NativeEngine {
+    fn finish_run(&self, run_id: u64, outcome: RunOutcome, is_deferred: bool) -> RunStatus {
+        if !is_deferred {
+            return RunStatus::Finished(outcome);
+        }
+        self.deferred_outcomes.send((run_id, outcome)).expect("the process owns the receiver");
+        RunStatus::Deferred
+    }
+
     fn has_method(&self, invocation: &Invocation) -> bool {
         let arguments = serde_json::from_slice::<Arguments>(&invocation.payload);
         arguments.is_ok_and(|arguments| arguments.revision <= self.catalog_revision)
@@ -160,6 +162,9 @@ impl NativeEngine {
         if let (true, byte_count @ 1..) = (state.is_empty(), self.parameters.initial_state_bytes) {
             effects.writes.push(("initial".into(), Some(self.generate_bytes(byte_count))));
         }
+        if let row_count @ 1.. = self.parameters.row_count {
+            change_rows(&mut self.random, invocation, row_count, &mut effects);
+        }
         if let ("append", Some(id), Some(delay)) =
             (method.as_str(), arguments.value, self.parameters.timer_delay)
             && self.parameters.effect_cell.is_none_or(|name| name == cell.as_str())
@@ -171,18 +176,6 @@ impl NativeEngine {
             add_outputs(&mut effects, id, delay.as_millis() as u64);
         }
         effects
-    }
-}
-
-/// Returns the keys that `invocation` needs, unless all are in memory. An operation on a counter or
-/// register reads one key, and the other methods may read any.
-fn find_evicted_keys(Invocation { method, payload, state, .. }: &Invocation) -> Option<KeyRange> {
-    let is_keyed = matches!(method.as_str(), "get" | "add" | "put" | "delete" | "cas");
-    match serde_json::from_slice::<Arguments>(payload).ok().filter(|_| is_keyed) {
-        Some(Arguments { key, .. }) => {
-            state.check_key(key.as_bytes()).is_err().then(|| KeyRange::Key(key.into()))
-        }
-        None => (!state.is_complete()).then_some(KeyRange::ALL),
     }
 }
 

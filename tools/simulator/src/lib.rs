@@ -19,6 +19,7 @@ mod node;
 mod parameters;
 mod random;
 mod relay;
+mod rows;
 mod runner;
 mod simulation;
 mod subscribers;

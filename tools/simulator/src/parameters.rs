@@ -49,6 +49,8 @@ pub struct EngineParameters {
     pub padding_bytes: usize,
     /// The size of a further incompressible entry, which only the first write of a cell stores.
     pub initial_state_bytes: usize,
+    /// The number of further entries of about 200 bytes, of which each write changes one.
+    pub row_count: usize,
     /// If set, an `append` also emits an event, sends to a cell and sets a timer with this delay.
     pub timer_delay: Option<Duration>,
     /// If set, only the cell of this name has those effects.
@@ -135,9 +137,18 @@ impl Parameters {
             2 => (parameters.replica_count, parameters.node_count) = (7, 9),
             // Enough members for the placement to use neighbors.
             3 | 4 => parameters.node_count = 14,
+            5..=16 => parameters.force_paging(),
             _ => {}
         }
         parameters
+    }
+
+    /// Gives each cell more state than the cache holds, and makes the store write new bases often.
+    pub fn force_paging(&mut self) {
+        self.engine.row_count = 120;
+        self.value_cache_bytes = 20 << 10;
+        self.log_bytes = 4 << 10;
+        self.load.cell_count = self.load.cell_count.min(3);
     }
 
     fn draw_small_parameters(random: &mut Random) -> Self {
@@ -174,6 +185,7 @@ impl Parameters {
                 refusal_probability: random.draw_element(&[0.0, 0.0, 0.2]),
                 padding_bytes: random.draw_element(&[0, 0, 0, 600, 3000, 12_000]),
                 initial_state_bytes: 0,
+                row_count: 0,
                 effect_cell: None,
                 timer_delay: random
                     .draw_bool(0.7)

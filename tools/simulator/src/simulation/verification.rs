@@ -26,6 +26,9 @@ pub struct Summary {
     pub datagram_count: u64,
     /// The sum of the final epochs of all cells.
     pub reconfiguration_count: u64,
+    /// The reads of pages by the processes that run at the end, and how many of them have failed.
+    pub page_read_count: u64,
+    pub failed_page_read_count: u64,
     pub report: Report,
 }
 
@@ -58,6 +61,9 @@ impl Simulation {
                 .filter(|replica| replica.is_host)
                 .map(|replica| replica.header.config.epoch)
                 .sum(),
+            page_read_count: self.sum_statistic(|statistics| statistics.page_reads_total),
+            failed_page_read_count: self
+                .sum_statistic(|statistics| statistics.failed_page_reads_total),
             report,
         }
     }

@@ -14,7 +14,7 @@ use crate::{clocks, disks, partitions};
 const MAX_SEED_COUNT: u64 = 1000;
 
 /// Each mutation with a part of the description of the violation that it must cause.
-const CAUGHT_BY_SEEDS: [(&str, &str); 27] = [
+const CAUGHT_BY_SEEDS: [(&str, &str); 30] = [
     ("accept_ignores_base", "divergence"),
     ("adopt_first_promise", "history"),
     ("answer_before_commit", "history"),
@@ -22,11 +22,13 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 27] = [
     ("create_without_directory", "history"),
     ("drop_failed_timer", "doses"),
     ("evict_pending_source", "sends"),
+    ("evicted_key_is_absent", "paging"),
     ("expire_by_lower_bound", "relay"),
     ("ignore_catalog_revision", "sends"),
     ("keep_upper_bound_across_restart", "calendar:"),
     ("measure_delays_in_swarm_time", "early timer"),
     ("overwrite_directory_entry", "history"),
+    ("packed_accept_ignores_base", "divergence"),
     ("park_despite_retry_always", "liveness"),
     ("prepare_with_minority", "history"),
     ("receipt_omits_backup_number", "backup"),
@@ -34,6 +36,7 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 27] = [
     ("send_before_commit", "sends"),
     ("send_omits_backup_number", "backup"),
     ("send_out_of_order", "sends"),
+    ("shorten_key_across_evicted_page", "divergence"),
     ("skip_deduplication", "Once"),
     ("skip_directory_sync", "storage"),
     ("skip_fallback", "relay"),
