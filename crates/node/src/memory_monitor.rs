@@ -69,7 +69,8 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     let replica_budget = (limit_bytes.max(NODE_BYTES as u64) + MAX_REPLICA_COUNT * replica_bytes)
         .saturating_sub(NODE_BYTES as u64 + extra_cache_bytes);
     let max_replica_count = Some(MIN_REPLICA_COUNT.max(replica_budget / replica_bytes));
-    let publish_state = || {
+    let publish_state = |displaced_bytes: u64| {
+        let cache_bytes = cache_bytes - (displaced_bytes as usize).min(cache_bytes / 2);
         let state =
             MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
         let is_exhausted = is_memory_exhausted();
@@ -86,10 +87,13 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     let (mut volatility_end_time, mut release_time) = (Instant::now(), Instant::now());
     let mut exhaustion_end_time = Instant::now();
     let (mut collapse, mut previous_bytes) = (None, measure_anonymous_bytes("self"));
-    while let Ok(replica_count) = publish_state().await {
-        let extra_table_bytes = (replica_count.map_or(0, |(count, _)| count) * replica_bytes)
-            .saturating_sub(packed_bytes)
-            .min(spare_bytes);
+    // The part of the cache that replicas have taken.
+    let mut displaced_bytes = 0;
+    while let Ok(replica_count) = publish_state(displaced_bytes).await {
+        let table_bytes = replica_count.map_or(0, |(count, _)| count) * replica_bytes;
+        let extra_table_bytes = table_bytes.saturating_sub(packed_bytes).min(spare_bytes);
+        displaced_bytes = (table_bytes.saturating_sub(packed_bytes) - extra_table_bytes)
+            .min(VALUE_CACHE_BYTES as u64 / 2);
         let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
         if is_under_memory_pressure() {
             release_free_pages();
@@ -122,7 +126,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
                 );
             }
             if IS_EXHAUSTED.swap(is_exhausted, Relaxed) != is_exhausted || has_pressure_changed {
-                _ = publish_state().await;
+                _ = publish_state(displaced_bytes).await;
             }
             if is_exhausted && release_time.elapsed() >= SAMPLE_INTERVAL {
                 release_free_pages();

@@ -15,10 +15,10 @@ pub const NODE_BYTES: usize = 64 * MIB;
 const EXECUTABLE_BYTES: usize = 16 * MIB;
 /// Stacks, the member table, sessions, the route cache and the store's buffers.
 const BASE_BYTES: usize = 4 * MIB;
-pub const REPLICA_TABLE_BYTES: usize = 8 * MIB;
+pub const REPLICA_TABLE_BYTES: usize = 7 * MIB;
 /// The default of `--cache-mib`.
-pub const VALUE_CACHE_BYTES: usize = 8 * MIB;
-const SHARED_BYTES: usize = 22 * MIB;
+pub const VALUE_CACHE_BYTES: usize = 12 * MIB;
+const SHARED_BYTES: usize = 19 * MIB;
 /// For the growth between two measurements, and for the reduced ceilings.
 const RESERVE_BYTES: usize = 6 * MIB;
 
@@ -32,7 +32,7 @@ pub const BYTES_PER_REPLICA: usize = 100;
 /// Up to this many replicas are never packed. One takes 0.5 KB, or 1.4 KB as a host.
 pub const AWAKE_REPLICA_COUNT: usize = 2048;
 /// The replicas and tombstones that fit into [`NODE_BYTES`]. Those that exceed [`REPLICA_TABLE_BYTES`]
-/// take their memory from the shared part.
+/// take up to half of the default cache, and then memory of the shared part.
 pub const MAX_REPLICA_COUNT: u64 = 110_000;
 /// A larger cache leaves room for fewer, but not for fewer than a board of the largest swarm has.
 pub const MIN_REPLICA_COUNT: u64 = 13_000;

@@ -10,8 +10,8 @@ use crate::context::Context;
 
 /// Bounds the work of one eviction pass, in which every value may be in use.
 const MAX_EVICTION_STEPS: usize = 512;
-/// The fixed cost of a load equals that of reading and decoding this many bytes.
-const LOAD_OVERHEAD_BYTES: u32 = 32 << 10;
+/// The fixed cost of a load, which reads the unfolded deltas of many cells, equals that of this many bytes.
+const LOAD_OVERHEAD_BYTES: u32 = 240 << 10;
 /// A value with evictable pages is counted as this long, because little else of it remains.
 const MIN_VALUE_BYTES: u32 = 1 << 10;
 /// Folds are requested while the unfolded changes exceed this fraction of the cache.
