@@ -22,6 +22,9 @@ const VOLATILE_GROWTH_BYTES: u64 = 2 << 20;
 const VOLATILE_SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 /// The part of the limit for the executable, the kernel, and the work that was admitted before exhaustion.
 const EXHAUSTION_MARGIN_BYTES: u64 = 20 << 20;
+/// Within this much of exhaustion, the value cache gives way to other uses, byte for byte.
+const CACHE_YIELDING_BYTES: u64 = 8 << 20;
+const CACHE_STEP_BYTES: u64 = 512 << 10;
 /// A run adds megabytes to its process between two samples, so exhaustion assumes this much for each child.
 const MIN_RESERVED_CHILD_BYTES: u64 = 8 << 20;
 /// Otherwise each short dip would restore the full ceilings, and a flood would fill them within one sample.
@@ -70,7 +73,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
         .saturating_sub(NODE_BYTES as u64 + extra_cache_bytes);
     let max_replica_count = Some(MIN_REPLICA_COUNT.max(replica_budget / replica_bytes));
     let publish_state = |displaced_bytes: u64| {
-        let cache_bytes = cache_bytes - (displaced_bytes as usize).min(cache_bytes / 2);
+        let cache_bytes = cache_bytes - displaced_bytes.min(cache_bytes as u64 * 2 / 3) as usize;
         let state =
             MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
         let is_exhausted = is_memory_exhausted();
@@ -84,18 +87,18 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
         })
     };
     let exhaustion_bytes = limit_bytes.max(NODE_BYTES as u64) - EXHAUSTION_MARGIN_BYTES;
+    let yielding_bytes = exhaustion_bytes - CACHE_YIELDING_BYTES;
     let (mut volatility_end_time, mut release_time) = (Instant::now(), Instant::now());
     let mut exhaustion_end_time = Instant::now();
     let (mut collapse, mut previous_bytes) = (None, measure_anonymous_bytes("self"));
-    // The part of the cache that replicas have taken.
+    // The part of the cache that replicas or other uses have taken.
     let mut displaced_bytes = 0;
     while let Ok(replica_count) = publish_state(displaced_bytes).await {
         let table_bytes = replica_count.map_or(0, |(count, _)| count) * replica_bytes;
         let extra_table_bytes = table_bytes.saturating_sub(packed_bytes).min(spare_bytes);
-        displaced_bytes = (table_bytes.saturating_sub(packed_bytes) - extra_table_bytes)
-            .min(VALUE_CACHE_BYTES as u64 / 2);
+        let displacing_table_bytes = table_bytes.saturating_sub(packed_bytes) - extra_table_bytes;
         let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
-        if is_under_memory_pressure() {
+        if is_under_memory_pressure() || previous_bytes > yielding_bytes {
             release_free_pages();
         } else if collapse.as_ref().is_none_or(JoinHandle::is_finished) {
             collapse =
@@ -125,7 +128,13 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
                     "memory pressure changed"
                 );
             }
-            if IS_EXHAUSTED.swap(is_exhausted, Relaxed) != is_exhausted || has_pressure_changed {
+            let excess_bytes =
+                used_bytes.saturating_sub(yielding_bytes).max(displacing_table_bytes);
+            if IS_EXHAUSTED.swap(is_exhausted, Relaxed) != is_exhausted
+                || has_pressure_changed
+                || excess_bytes.abs_diff(displaced_bytes) >= CACHE_STEP_BYTES
+            {
+                displaced_bytes = excess_bytes;
                 _ = publish_state(displaced_bytes).await;
             }
             if is_exhausted && release_time.elapsed() >= SAMPLE_INTERVAL {

@@ -8,7 +8,9 @@ use super::slot::{CoarseTime, Flags, Slot, SlotRole, TargetState};
 use super::{PackedReplica, PackedRole};
 use crate::record::VoteSet;
 
-const BUCKET_BITS: u32 = 8;
+/// The buckets double at this mean length. Larger ones would fragment the heap, because each
+/// reallocation leaves a hole that small objects fill in part.
+const MAX_MEAN_BUCKET_LENGTH: usize = 64;
 /// One number has a flag for the promise, the member count, and above them the lagging ranks.
 const LAGGING_RANKS_SHIFT: u32 = 7;
 
@@ -43,7 +45,7 @@ pub(super) struct SlotIndex {
 
 #[derive(Default)]
 pub(crate) struct PackedTable {
-    /// By the high bits of the cell ID. Empty before the first insertion.
+    /// Equal ranges of cell IDs, in order. Empty before the first insertion.
     pub(super) buckets: Vec<Bucket>,
     /// Every replica ID that an entry has named. Entries store indexes into it.
     replica_ids: Vec<ReplicaId>,
@@ -54,10 +56,6 @@ pub(crate) struct PackedTable {
     pub last_position: LogPosition,
     /// The highest read round that a packed host has started.
     pub max_read_round: u64,
-}
-
-fn get_bucket_index(cell: CellId) -> usize {
-    (cell.0 >> (u64::BITS - BUCKET_BITS)) as usize
 }
 
 impl PackedTable {
@@ -114,8 +112,11 @@ impl PackedTable {
         encode_into(name, &mut entry);
 
         *self.get_count_mut(role) += 1;
-        self.buckets.resize_with(1 << BUCKET_BITS, Bucket::default);
-        let Bucket { slots, bytes, .. } = &mut self.buckets[get_bucket_index(*cell)];
+        if self.count_replicas() > MAX_MEAN_BUCKET_LENGTH * self.buckets.len() {
+            self.split_buckets();
+        }
+        let bucket_index = self.get_bucket_index(*cell);
+        let Bucket { slots, bytes, .. } = &mut self.buckets[bucket_index];
         let index = slots.binary_search_by_key(cell, |slot| slot.cell).expect_err("it is new");
         let target_state =
             if replica.is_on_target { TargetState::Reached } else { TargetState::Missed };
@@ -131,6 +132,34 @@ impl PackedTable {
         slots.insert(index, slot);
         bytes.reserve_exact(entry.len());
         bytes.extend(entry);
+    }
+
+    fn get_bucket_index(&self, cell: CellId) -> usize {
+        (((cell.0 >> u32::BITS) * self.buckets.len() as u64) >> u32::BITS) as usize
+    }
+
+    fn split_buckets(&mut self) {
+        let previous_buckets = std::mem::take(&mut self.buckets);
+        self.buckets.resize_with((2 * previous_buckets.len()).max(1), Bucket::default);
+        for (index, Bucket { mut slots, bytes, placement_version }) in
+            previous_buckets.into_iter().enumerate()
+        {
+            slots.sort_unstable_by_key(|slot| slot.offset);
+            let end_offsets =
+                slots.iter().skip(1).map(|slot| slot.offset).chain([bytes.len() as u32]);
+            for (slot, end_offset) in std::iter::zip(&slots, end_offsets) {
+                let bucket_index = self.get_bucket_index(slot.cell);
+                let bucket = &mut self.buckets[bucket_index];
+                bucket.slots.push(Slot { offset: bucket.bytes.len() as u32, ..*slot });
+                bucket.bytes.extend_from_slice(&bytes[slot.offset as usize..end_offset as usize]);
+            }
+            for bucket in &mut self.buckets[2 * index..][..2] {
+                bucket.slots.sort_unstable_by_key(|slot| slot.cell);
+                bucket.slots.shrink_to_fit();
+                bucket.bytes.shrink_to_fit();
+                bucket.placement_version = placement_version;
+            }
+        }
     }
 
     fn intern_replica_id(&mut self, replica: ReplicaId) -> u64 {
@@ -164,9 +193,9 @@ impl PackedTable {
         (0..self.buckets.len()).flat_map(|bucket| self.iter_slots(bucket, 0))
     }
 
-    /// Iterates in the order of cell IDs from `cell`, at least over those with its high 8 bits.
+    /// Iterates in the order of cell IDs from `cell`, at least over those with its high 32 bits.
     pub fn iter_from(&self, cell: CellId) -> impl Iterator<Item = PackedEntry<'_>> {
-        let bucket = get_bucket_index(cell);
+        let bucket = self.get_bucket_index(cell);
         let start = self.get_slots(bucket).partition_point(|slot| { slot.cell } < cell);
         self.iter_slots(bucket, start)
     }
@@ -181,7 +210,7 @@ impl PackedTable {
     }
 
     pub(super) fn find_slot(&self, cell: CellId) -> Option<SlotIndex> {
-        let bucket = get_bucket_index(cell);
+        let bucket = self.get_bucket_index(cell);
         let slot = self.get_slots(bucket).binary_search_by_key(&cell, |slot| slot.cell).ok()?;
         Some(SlotIndex { bucket, slot })
     }
