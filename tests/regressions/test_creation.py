@@ -71,7 +71,7 @@ def test_a_cell_that_a_restored_timer_creates_has_the_new_generation(start_swarm
 
 def test_node_full_leaves_the_outcome_of_a_message_with_an_id_unknown(start_swarm):
     # This cache leaves room for only 13,000 replicas.
-    swarm = start_swarm("--memory-mib=64", "--cache-mib=24")
+    swarm = start_swarm("--memory-mib=64", "--cache-mib=20")
     deadline = time.monotonic() + 10 * TIMEOUT_SECONDS
 
     def fill_swarm(prefix):

@@ -22,11 +22,13 @@ const VOLATILE_GROWTH_BYTES: u64 = 2 << 20;
 const VOLATILE_SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 /// The part of the limit for the executable, the kernel, and the work that was admitted before exhaustion.
 const EXHAUSTION_MARGIN_BYTES: u64 = 20 << 20;
-/// Within this much of exhaustion, the value cache gives way to other uses, byte for byte.
-const CACHE_YIELDING_BYTES: u64 = 8 << 20;
-const CACHE_STEP_BYTES: u64 = 512 << 10;
 /// A run adds megabytes to its process between two samples, so exhaustion assumes this much for each child.
 const MIN_RESERVED_CHILD_BYTES: u64 = 8 << 20;
+/// The margin of the memory that is in use, without that reserve. Up to 24 MiB of the executable are mapped.
+const USED_MARGIN_BYTES: u64 = 26 << 20;
+/// Within this margin, the value cache gives way to other uses, byte for byte.
+const YIELDING_MARGIN_BYTES: u64 = 32 << 20;
+const CACHE_STEP_BYTES: u64 = 512 << 10;
 /// Otherwise each short dip would restore the full ceilings, and a flood would fill them within one sample.
 const MIN_EXHAUSTION_DURATION: Duration = Duration::from_secs(2);
 
@@ -87,7 +89,8 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
         })
     };
     let exhaustion_bytes = limit_bytes.max(NODE_BYTES as u64) - EXHAUSTION_MARGIN_BYTES;
-    let yielding_bytes = exhaustion_bytes - CACHE_YIELDING_BYTES;
+    let [max_used_bytes, yielding_bytes] = [USED_MARGIN_BYTES, YIELDING_MARGIN_BYTES]
+        .map(|margin_bytes| limit_bytes.max(NODE_BYTES as u64) - margin_bytes);
     let (mut volatility_end_time, mut release_time) = (Instant::now(), Instant::now());
     let mut exhaustion_end_time = Instant::now();
     let (mut collapse, mut previous_bytes) = (None, measure_anonymous_bytes("self"));
@@ -113,7 +116,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
             let used_bytes = children.iter().sum::<u64>() + measure_anonymous_bytes("self");
             let reserved_bytes: u64 =
                 children.iter().map(|&bytes| MIN_RESERVED_CHILD_BYTES.saturating_sub(bytes)).sum();
-            if used_bytes + reserved_bytes > exhaustion_bytes {
+            if used_bytes + reserved_bytes > exhaustion_bytes || used_bytes > max_used_bytes {
                 exhaustion_end_time = Instant::now() + MIN_EXHAUSTION_DURATION;
             }
             let is_exhausted = Instant::now() < exhaustion_end_time;

@@ -15,10 +15,10 @@ pub const NODE_BYTES: usize = 64 * MIB;
 const EXECUTABLE_BYTES: usize = 16 * MIB;
 /// Stacks, the member table, sessions, the route cache and the store's buffers.
 const BASE_BYTES: usize = 4 * MIB;
-pub const REPLICA_TABLE_BYTES: usize = 7 * MIB;
+pub const REPLICA_TABLE_BYTES: usize = 8 * MIB;
 /// The default of `--cache-mib`.
-pub const VALUE_CACHE_BYTES: usize = 12 * MIB;
-const SHARED_BYTES: usize = 19 * MIB;
+pub const VALUE_CACHE_BYTES: usize = 8 * MIB;
+const SHARED_BYTES: usize = 22 * MIB;
 /// For the growth between two measurements, and for the reduced ceilings.
 const RESERVE_BYTES: usize = 6 * MIB;
 

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Deref;
 
+use cellswarm_types::memory::reduce_ceiling;
 use cellswarm_types::{Ballot, CellId, Config, RecordHeader};
 
 use super::ReplicaTable;
@@ -74,6 +75,7 @@ impl ReplicaTable {
     /// Packs the replica of `cell` if it is idle, and too many are awake. Returns true if it did.
     pub fn try_pack_replica(&mut self, context: &mut Context, cell: CellId) -> bool {
         let (awake_count, usual_count) = (self.entries.len(), context.settings.awake_replica_count);
+        let usual_count = reduce_ceiling(usual_count, context.node.is_memory_exhausted);
         if awake_count <= usual_count {
             return false;
         }
