@@ -86,4 +86,4 @@ An HTTP event stream holds one batch of up to 192 KiB while its client does not 
 ## What remains
 
 A replica costs about 0.45 KB, and hosting it 0.9 KB more: 6 MiB at twelve times a board's usual cells. Narrower fields would save an estimated 15% of that, and were not built.
-A node with 100,000 replicas therefore still needs 114 MiB (138 before). Fitting 64 would take an index on disk.
+A node with 100,000 replicas therefore still needed 114 MiB (138 before). [packed-replicas.md](packed-replicas.md) continues from here.

@@ -34,3 +34,26 @@ ballots and name follow as varints in the bucket's buffer, with replica IDs as i
 A sweep evaluates one predicate per packed replica, and wakes those for which maintenance may have work, at most 512 of each role at
 a time. The predicate errs toward waking. A replica that still needs work after 10 s is packed again, so that a partition cannot keep
 the same 512 awake for ever. Takeovers scan the packed followers directly, and do not wait for the sweep.
+
+## Measurements
+
+A packed replica takes under 70 bytes with a name of 18 (`packed_replica_takes_tens_of_bytes`), and 32 more in the store's index.
+
+`scenarios/many-replicas.toml` with cards, 100,000 cells of 1 KiB on five boards, 250 messages/s, and one board down from 20 to 60 s. One run each:
+
+| Build | Peak MiB, of which 23 to 25 are the executable | Result |
+| --- | --- | --- |
+| 256 buckets that grow | 70.7 | Three boards killed |
+| Buckets that double in number; cache of 12 MiB that yields | 71.9 | One board killed |
+| Cache of 8 MiB, exhaustion from 38 MiB, and a smaller chunk cache in the store | 60.5 | Every write verified; 0.07% late from 5 s after the fault |
+
+The table was never the problem by itself. In a heap profile of the first build it had 3.7 MB of a peak of 31, the store's write buffers 9.5,
+its index 2.5, awake replicas 4.9 and the route cache 2. The heap was 13 MB larger than its contents. We blamed the reallocation of buckets of 10 KB. With
+smaller ones, memory grew by 200 bytes per created replica instead of 270, which was not enough.
+
+## What remains
+
+- Taking over 20,000 cells took 21 s, with a request waiting for each.
+- With 100,000 replicas the cache is mostly given up, so nearly every message loads its value: 3 device reads.
+- A host with a timer is never packed, so a board holds about 13,000 of those.
+- `status` and a new pattern subscription decode every packed replica in one turn of the event loop. Neither was timed.
