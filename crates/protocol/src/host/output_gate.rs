@@ -4,13 +4,16 @@
 //!
 //! An answer leaves only when the version that it saw is committed. One that created no version
 //! also needs a majority to confirm the host's ballot, in a round that started after its request
-//! arrived. Otherwise a deposed host could answer from stale state.
+//! arrived. Otherwise a deposed host could answer from stale state. The repetition of an answer that
+//! has already left is as true as that answer's delayed packet would be.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellResult, Timestamp, Version};
+use rustc_hash::FxBuildHasher;
 use smallvec::{SmallVec, smallvec};
 
 use super::fan_in::FanIn;
@@ -38,6 +41,11 @@ impl WithheldAnswer {
     }
 }
 
+/// A collision would only skip the confirmation of another stored reply, which is committed too.
+fn compute_fingerprint(delivery: &Delivery) -> u64 {
+    FxBuildHasher.hash_one(delivery.get_key())
+}
+
 pub(crate) struct OutputGate {
     writes: VecDeque<WithheldAnswer>,
     reads: VecDeque<WithheldAnswer>,
@@ -49,6 +57,8 @@ pub(crate) struct OutputGate {
     /// The start of the oldest unconfirmed round, if there is one.
     confirm_waiting_since: Option<Timestamp>,
     confirm_sent_at: Timestamp,
+    /// The fingerprint of the request whose answer left last.
+    answered_request: u64,
 }
 
 impl OutputGate {
@@ -62,6 +72,7 @@ impl OutputGate {
             member_rounds: smallvec![0; member_count],
             confirm_waiting_since: None,
             confirm_sent_at: Timestamp::default(),
+            answered_request: 0,
         }
     }
 
@@ -89,8 +100,15 @@ impl OutputGate {
 
     /// Withholds the answer to a request that saw `version` and changed nothing.
     pub fn withhold_read(&mut self, delivery: Delivery, version: Version, result: CellResult) {
-        let read_round =
-            if is_mutation_active("read_without_quorum") { 0 } else { self.get_next_round() };
+        let is_stored = result
+            .as_ref()
+            .map_or_else(|error| error.is_duplicate, |response| response.is_duplicate);
+        // The rounds of `reads` never decrease.
+        let is_repetition = is_stored
+            && self.reads.is_empty()
+            && self.answered_request == compute_fingerprint(&delivery);
+        let is_exempt = is_repetition || is_mutation_active("read_without_quorum");
+        let read_round = if is_exempt { 0 } else { self.get_next_round() };
         let answer = WithheldAnswer { version, read_round, delivery, result };
         self.byte_count += answer.count_bytes();
         self.reads.push_back(answer);
@@ -142,6 +160,7 @@ impl OutputGate {
                     "committed",
                     &answer.delivery.forwarded.request,
                 );
+                self.answered_request = compute_fingerprint(&answer.delivery);
                 answer.delivery.feedback.proxy = fan_in.assign_proxy(answer.delivery.get_ingress());
                 answer.delivery.reply(context, ReplyStatus::Completed(answer.result));
             }

@@ -42,7 +42,8 @@ pub(super) struct LatencyEstimator {
 
 impl LatencyEstimator {
     fn record_sample(&mut self, latency: Duration) {
-        let latency = latency.min(MAX_RETRANSMISSION_TIMEOUT);
+        // A later answer is probably that of a copy, and would make each loss delay the next repair.
+        let latency = latency.min(self.get_timeout(Duration::ZERO));
         self.deviation = (self.deviation * 15 + self.mean.abs_diff(latency)) / 16;
         self.mean = (self.mean * 15 + latency) / 16;
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use cellswarm_protocol::{Protocol, Settings};
+use cellswarm_protocol::{Message, Protocol, Settings};
 use cellswarm_types::{
     CellResult, Effects, ErrorCode, MessageId, Operation, Request, Section, SenderId, SenderKind,
     codec,
@@ -389,4 +389,23 @@ fn node_recovers_from_a_cell_that_knows_its_highest_possible_sequence() {
         .unwrap();
     assert_eq!(cluster.call(7, "append", "c"), Err(ErrorCode::Unavailable));
     assert_eq!(cluster.call(7, "append", "d").as_deref(), Ok("abd"));
+}
+
+#[test]
+fn lost_reply_is_repeated_without_a_majority_but_only_to_its_own_request() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let has_lost_reply = Rc::new(Cell::new(false));
+    let has_lost = has_lost_reply.clone();
+    cluster.set_filter(move |_, to, message| match message {
+        Message::Reply(_) if !has_lost.replace(true) => Action::Drop,
+        _ if has_lost.get() && (1..5).contains(&to) => Action::Drop,
+        _ => Action::Deliver,
+    });
+    let id = create_id(1, 1, None);
+    assert!(send_message(&mut cluster, id, "append", "a").is_ok());
+    assert!(has_lost_reply.get());
+    assert_eq!(
+        get_text(send_message(&mut cluster, id, "append", "a")),
+        Err(ErrorCode::Unavailable)
+    );
 }
