@@ -2,6 +2,7 @@
 //!
 //! Every scenario runs under load and ends in `verify_run`, which checks every promise.
 
+mod blackout;
 mod clocks;
 mod congestion;
 mod deduplication;

@@ -11,8 +11,8 @@ use rand::{RngExt, SeedableRng};
 
 use crate::script::*;
 
-const STRIP_COUNT: usize = 7;
-const MAX_CREATIONS_PER_SECOND: u32 = 300;
+pub const STRIP_COUNT: usize = 7;
+const CREATIONS_PER_NODE_SECOND: u32 = 20;
 
 pub struct Site {
     pub simulation: Simulation,
@@ -39,13 +39,14 @@ impl Site {
 
     pub fn new(parameters: Parameters, cell_count: usize) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(parameters.seed);
+        let creation_interval = SECOND / CREATIONS_PER_NODE_SECOND / parameters.node_count as u32;
         let simulation = Simulation::new(parameters);
         let cells = (0..cell_count).map(|index| create_cell_name(&format!("bed-{index}")));
         let mut site = Self { simulation, cells: cells.collect(), ingresses: Vec::new(), random };
         site.ingresses = site.simulation.list_other_nodes(&site.list_strip());
         for index in 0..cell_count {
             site.send_write(index);
-            site.simulation.run_for(SECOND / MAX_CREATIONS_PER_SECOND);
+            site.simulation.run_for(creation_interval);
         }
         site.simulation.start_load();
         site.simulation.run_for(2 * SECOND);
@@ -90,8 +91,14 @@ impl Site {
 
     fn send_write(&mut self, cell_index: usize) {
         let command = Command::new(&self.cells[cell_index], "counter", Operation::Add(1));
-        let message_index = self.simulation.add_message(command, false);
+        self.send_command(command, false);
+    }
+
+    /// Sends `command` through a random ingress, and returns its message index.
+    pub fn send_command(&mut self, command: Command, has_id: bool) -> usize {
+        let message_index = self.simulation.add_message(command, has_id);
         let ingress = self.ingresses[self.random.random_range(0..self.ingresses.len())];
         self.simulation.send_message(ingress, message_index);
+        message_index
     }
 }
