@@ -29,6 +29,8 @@ const MAX_CATCH_UP_RETRIES: u8 = 2;
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(60);
 /// The same after the offer of a snapshot, because each repeated offer causes another transfer.
 const OFFER_INTERVAL: Duration = Duration::from_millis(180);
+/// Once a commit has waited for this long, a catch-up is no longer background work.
+const URGENT_OFFER_DELAY: Duration = Duration::from_millis(500);
 const MAX_CHAIN_BATCHES: usize = 512;
 const MAX_CHAIN_BYTES: usize = 128 << 10;
 /// A larger retransmission is replaced by a probe, because only the acknowledgement may be lost.
@@ -311,7 +313,10 @@ impl Replication {
             .followers
             .iter()
             .filter(|other| other.is_streaming() && context.is_alive(other.replica));
-        let is_urgent = streaming.count() < record.config().quorum_size();
+        // A member that seems to keep up may have a stalled disk.
+        let timeout = context.scale_quorum_timeout(&record.config().members, URGENT_OFFER_DELAY);
+        let is_urgent = streaming.count() < record.config().quorum_size()
+            || self.commit_waiting_since.is_some_and(|time| context.now - time >= timeout);
         if !context.is_transferring(replica, record.cell, is_urgent)
             && (is_urgent || is_charged || context.start_background_work())
         {
