@@ -42,6 +42,8 @@ const LOSS_DELAY: Duration = Duration::from_millis(400);
 const CPU_WAITS_PER_EXCHANGE: u32 = 3;
 /// A link that delivers this many bytes per second is full and not slow: half of a board's.
 const BUSY_LINK_RATE: f32 = 625_000.0;
+/// The losses of a full link stay in the history for about this long.
+const FULL_LINK_MEMORY: Duration = Duration::from_secs(1);
 /// A late node that gets this share of the usual CPU time is busy and not slow.
 const MIN_BUSY_CPU_USE_FACTOR: f32 = 0.8;
 /// With this multiple of the usual CPU time, a node's pauses are bursts of its own work.
@@ -155,6 +157,7 @@ pub(crate) struct HealthMonitor {
     received_bytes: RateMeter,
     /// True if the link is late, and those of the peers are too.
     is_network_slow: bool,
+    full_link_end: Timestamp,
     batch_time: Timestamp,
     /// The longest in this batch.
     datagram_wait: Duration,
@@ -178,6 +181,7 @@ impl HealthMonitor {
             usual_cpu_use: 0.0,
             received_bytes: RateMeter::default(),
             is_network_slow: false,
+            full_link_end: Timestamp::default(),
             batch_time: now,
             datagram_wait: Duration::ZERO,
             last_busy_duration: Duration::ZERO,
@@ -190,6 +194,11 @@ impl HealthMonitor {
     /// Reports that an exchange with peers was late, for which this node's link may be the cause.
     pub fn report_late_work(&mut self, now: Timestamp) {
         self.prober.start_series(now);
+    }
+
+    /// Reports that several paths have a queue, whose overflow would explain lost probes.
+    pub fn report_full_link(&mut self, now: Timestamp) {
+        self.full_link_end = now + FULL_LINK_MEMORY;
     }
 
     pub fn record_cpu_time(&mut self, now: Timestamp, total: Duration) {
@@ -383,6 +392,9 @@ impl HealthMonitor {
         match cause {
             Pauses => self.cpu_use.rate > usual_use * BURST_CPU_USE_FACTOR,
             SlowCpu => self.cpu_use.rate >= usual_use * MIN_BUSY_CPU_USE_FACTOR,
+            PacketLoss if self.batch_time < self.full_link_end && self.get_cause().is_none() => {
+                true
+            }
             SlowLink | PacketLoss => self.received_bytes.rate > BUSY_LINK_RATE,
             // One sync covers all records that wait, so its duration includes no queue.
             SlowDisk => false,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellswarm_types::flow_control::MIN_DELAYED_PATHS;
 use cellswarm_types::{Engine, Priority, Timestamp};
 
 use super::Runtime;
@@ -35,6 +36,9 @@ impl<E: Engine> Runtime<E> {
         }
         if health.is_verdict_due(now) {
             let previous_cause = health.get_cause();
+            if transport.list_delayed_paths(now).len() >= MIN_DELAYED_PATHS {
+                health.report_full_link(now);
+            }
             health.update_verdict(now, transport.get_statistics().received_bytes, membership);
             membership.set_degradation(health.get_cause(), health.get_late_duration());
             match health.get_cause() {
