@@ -43,6 +43,8 @@ pub(crate) struct PeerMonitor {
     path_delays: FxHashMap<ReplicaId, PathDelay>,
     /// What several of those paths add to a round trip.
     shared_delay: Duration,
+    /// True if several of them are overloaded.
+    has_shared_backlog: bool,
     median_round_trip: Duration,
     backoff_steps: u32,
     /// When a peer last answered after it had been lost.
@@ -120,6 +122,11 @@ impl PeerMonitor {
         self.shared_delay
     }
 
+    /// Returns the shared delay if the link is overloaded. A switch that stalls causes only a delay.
+    pub fn get_overload_delay(&self) -> Duration {
+        if self.has_shared_backlog { self.shared_delay } else { Duration::ZERO }
+    }
+
     /// Replaces the delayed paths. That of a peer that `is_degraded` says nothing about shared links.
     pub fn set_path_delays(
         &mut self,
@@ -129,6 +136,8 @@ impl PeerMonitor {
         self.path_delays.clear();
         self.path_delays.extend(delays);
         let peers = self.path_delays.keys().filter(|&&peer| !is_degraded(peer));
+        let has_backlog = |peer: &&ReplicaId| !self.path_delays[*peer].backlog.is_zero();
+        self.has_shared_backlog = peers.clone().filter(has_backlog).count() >= MIN_DELAYED_PATHS;
         let mut delays = Vec::from_iter(peers.map(|&peer| Reverse(self.get_path_delay(peer))));
         delays.sort_unstable();
         self.shared_delay =

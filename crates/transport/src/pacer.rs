@@ -75,11 +75,12 @@ impl Pacer {
         now + self.bucket.get_debt(now).saturating_sub(PACING_BURST)
     }
 
-    /// Returns how long a message would wait behind `queued_bytes`.
+    /// Returns how long a message would wait behind `queued_bytes`, during an overload.
     pub fn estimate_wait(&self, now: Timestamp, queued_bytes: usize) -> Duration {
         let rate = self.get_max_rate(now).filter(|_| self.is_overloaded(now));
-        let seconds = rate.map_or(0.0, |rate| queued_bytes as f32 / rate);
-        self.get_send_time(now) - now + Duration::from_secs_f32(seconds)
+        rate.map_or(Duration::ZERO, |rate| {
+            self.get_send_time(now) - now + Duration::from_secs_f32(queued_bytes as f32 / rate)
+        })
     }
 
     pub fn record_bytes(&mut self, now: Timestamp, byte_count: usize) {

@@ -32,7 +32,7 @@ pub struct PathStatistics {
 pub struct PathDelay {
     /// In the queues of the network.
     pub network: Duration,
-    /// In the paced queues of both nodes, which probes bypass.
+    /// In the queues of both nodes, while the path is overloaded. Probes bypass them.
     pub backlog: Duration,
 }
 

@@ -314,7 +314,7 @@ impl Ingress {
         admission.window.adjust_size(
             now,
             &context.node.scheduler.load,
-            context.node.peers.get_shared_delay(),
+            context.node.peers.get_overload_delay(),
         );
         while let Some((_, cell)) = admission.flow_schedule.pop_due(now) {
             admission.update_flow(now, cell);
