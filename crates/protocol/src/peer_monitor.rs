@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use cellswarm_types::flow_control::{
     FAILED_PROBE_INTERVAL, FAILURE_TIMEOUT, HEALTH_CHECK_INTERVAL, LOSS_DELAY, LOSS_LIFETIME,
-    MAX_BACKOFF_STEPS, MAX_FAILURE_TIMEOUT, MAX_PING_ROUND_TRIP, MAX_PROBE_PAUSE,
+    MAX_BACKOFF_STEPS, MAX_FAILURE_TIMEOUT, MAX_PATH_DELAY, MAX_PING_ROUND_TRIP, MAX_PROBE_PAUSE,
     MAX_RECOVERY_TIME, MAX_RECOVERY_TIME_PER_PEER, MAX_UNREACHABLE_PROBE_INTERVAL,
     MIN_DELAYED_PATHS, PAUSE_PER_ANSWER_DELAY, PEER_OBSERVATION_LIFETIME, PROBE_INTERVAL,
     RECOVERY_PROBE_DURATION, RECOVERY_TIME_OF_ALL_PEERS, ROUND_TRIP_PER_BACKOFF_STEP,
@@ -114,7 +114,8 @@ impl PeerMonitor {
     }
 
     fn get_path_delay(&self, peer: ReplicaId) -> Duration {
-        self.path_delays.get(&peer).map_or(Duration::ZERO, |delay| delay.network + delay.backlog)
+        let delay = self.path_delays.get(&peer);
+        delay.map_or(Duration::ZERO, |delay| MAX_PATH_DELAY.min(delay.network + delay.backlog))
     }
 
     /// Returns the delay of a link that several paths share, or zero if it has spare capacity.

@@ -210,7 +210,9 @@ impl Path {
         let queue_delay = round_trip.get_queue_delay();
         let is_overflowing = self.loss_ratio >= CONGESTION_LOSS_RATIO
             && queue_delay >= MIN_CONGESTION_DELAY
-            || self.foreground.is_overloaded(now) && queue_delay >= SPARE_CAPACITY_DELAY;
+            || self.foreground.is_overloaded(now)
+                && self.loss_ratio >= CONGESTION_LOSS_RATIO / 2.0
+                && queue_delay >= SPARE_CAPACITY_DELAY;
         let is_overloaded = has_new_loss && is_overflowing || queue_delay >= OVERLOAD_QUEUE_DELAY;
         let is_draining = round_trip.latest < DRAINING_FRACTION * round_trip.smoothed;
         let factor = (1.0 - self.loss_ratio - queue_delay.as_secs_f32() * DECREASE_PER_SECOND)

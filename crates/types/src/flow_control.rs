@@ -27,6 +27,8 @@ pub const PACING_BURST: Duration = Duration::from_millis(20);
 pub const PACING_LIFETIME: Duration = Duration::from_secs(3);
 /// An unfragmented message is dropped after this long in the transport's queue.
 pub const MAX_MESSAGE_AGE: Duration = Duration::from_secs(1);
+/// A timeout is not shortened once it is set, so it assumes no longer delay of a path than this.
+pub const MAX_PATH_DELAY: Duration = Duration::from_millis(600);
 /// From this many paths without spare capacity on, the cause is taken to be a shared link.
 pub const MIN_DELAYED_PATHS: usize = 3;
 
@@ -292,6 +294,13 @@ assert_ascending!(
 // The windows react before a host refuses, and a host refuses a flood before an ingress repeats it.
 assert_ascending!(CONTROL_INTERVAL, BURST_TOLERANCE, CONGESTION_MEMORY, MAX_BURST_DURATION);
 assert_ascending!(MAX_FLOOD_QUEUE_DELAY, MAX_RETRANSMISSION_TIMEOUT, MAX_HOST_QUEUE_DELAY);
+// However the paths are delayed, a request is repeated within the 5 s of a failover.
+assert_ascending!(
+    MAX_RETRANSMISSION_TIMEOUT
+        .saturating_mul(1 + MAX_BACKOFF_STEPS)
+        .saturating_add(MAX_PATH_DELAY.saturating_mul(4)),
+    Duration::from_secs(4)
+);
 // A proxy still knows a request when it reports its loss.
 assert_ascending!(
     MAX_PROXY_BATCH_DELAY,
