@@ -92,6 +92,8 @@ design the link is at least 99% used in every row, and live loss stays at the li
 Long live messages were later given admission too: [heavy-node.md](heavy-node.md).
 Background messages that fit one packet bypass admission; only the sender's priorities apply to them.
 
+The scaling by delay has since been replaced by the pacing of [congestion-control.md](congestion-control.md).
+
 ## Unreachable peers
 
 Fixed per-peer limits under a global limit failed a test: 25 silent peers, one power strip, took

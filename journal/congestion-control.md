@@ -1,0 +1,165 @@
+# Congestion control: pacing of paths, and one budget for background work
+
+## Problem
+
+Two halves of a site shared an uplink that the usual load filled to 45%. After the uplink had failed for 5 s, a quarter of the
+calls still failed 30 s later. A repair over such an uplink made 65% of the calls late. A board whose path dropped packets
+above 1,400 bytes kept its cells and failed all their large writes.
+
+Unless marked otherwise, figures are from the simulator: 14 nodes, 1,400 cells, 460 writes/s without retries, 1% loss, a queue of
+100 ms, one seed. `tools/simulator/tests/simulation/uplink.rs` has the scenarios.
+
+## What filled the link
+
+Messages received per second, before and 10 s after the trouble. Pacing did not exist.
+
+| Kind | Healthy | Collapsed |
+| --- | --- | --- |
+| Pre-votes and their answers, claim queries and theirs | 0 | 13,500 |
+| Requests; `Pending` replies | 450; 3 | 2,100; 800 |
+| Pings and pongs | 90 | 1,700 |
+| `Accept`s and votes | 3,800 | 1,600 |
+| Packets sent per node | 335 | 1,900 to 3,600 |
+
+The uplink dropped 75 to 85% of its packets. The guess had been pings and request copies, but two thirds were elections that
+nobody needed. A request that timed out went to a follower, which asked four members every 30 ms, each of which asked the host.
+Maintenance also made each former host campaign once a second until it was caught up, and the catch-up could not pass.
+
+## Options
+
+| Option | Why not, or result |
+| --- | --- |
+| A budget for retries alone | Not built. A backlog of first transmissions also overflows the queue, and events, sends and backups have their own loops. |
+| The admission window alone | Not built. At the usual load the link fills with three requests in flight per node, and one lost packet would stall such a window. |
+| One rate per node | Not built. One slow board would slow the traffic to all others. |
+| A window per path | Not built. A path carries 4 KB/s, far below one packet per round trip, and has no acks. |
+| **A rate per path** | Chosen. Waiting messages share packets, so the link carries up to 2.3 times the writes that it does unpaced. |
+
+## What each step gained
+
+The uplink is 47% used in the first two columns, and 82% in the last. Each row adds to the previous one.
+
+| Step | Dropped, 2 s after the heal | Late, 5 to 8 s after it | The same at 82% |
+| --- | --- | --- | --- |
+| None | 81% | 52%, for good | Not run |
+| Pacing; timeouts follow the path | 0% | 13 to 28% | 53 to 59% |
+| Background work is limited | 0% | 0 to 4% | 33% falling to 4%, then bursts of up to 21% |
+| A declined replica waits 20 s; the budget rises only while used | 0% | 0% | 27% falling to 0%, then up to 3% |
+| Requests' timeouts and their age in the window follow the shared delay | Not run | Not run | 0% |
+
+Later steps were measured as late calls from 5 to 17 s after the trigger, of 5,500, as the mean of three seeds.
+
+| Variant | Blackout | Strip reboot in a burst | Queue of 1 s | Outage |
+| --- | --- | --- | --- | --- |
+| Acceleration 4, long queue from 60 ms | 145 | 14 | 2,934 | 18 |
+| Without the increase per queued byte | 254 | 43 | 2,587 | 5 |
+| Acceleration 1.5 | 133 | 11 | 2,116 | 20 |
+| Long queue from 30 ms | 100 | 6 | 1,963 | 15 |
+| Both | 63 | 5 | 859 | 16 |
+| Acceleration 0.7, long queue from 20 ms | 28 | 5 | 404 | 4 |
+
+The last row is best here, but a node's own send buffer holds 17 ms. The code has 1 and 40 ms. The queue of 1 s passed only
+after a path stopped cutting its rate while its queue drained, and full packets stopped waiting without loss.
+
+A repair of 16 KiB values on 28 nodes, over 10 Mbit/s at 17% use, made 31 to 36% of the calls late, and now none. It takes
+about 20 s instead of 14. Over 100 Mbit/s it takes about 7 s instead of 4, because the budget starts slowly.
+
+The budget's decrease per 100 ms trades the speed of repair against lateness. On 14 nodes over about 5 Mbit/s, with two seeds,
+a factor of 0.6 left 146 and 201 of about 500 cells unrepaired after 17 s, and 0.8 left 50 and 86. With 0.8, one of three runs behind
+a queue of 10 ms had 1.2% late. The code has 0.75.
+
+## On real processes
+
+One run each, on a machine that other work kept busy. The figures for 0.5.0 are from earlier runs of the same scripts.
+
+| Case | 0.5.0 | With pacing |
+| --- | --- | --- |
+| 14 boards, 2.5 Mbit/s, 15 to 25 s after an outage of 5 s | 55% late and 26% failed, also after 30 s | 0.6% late, none failed |
+| 28 boards, repair over 10 Mbit/s, the worst 5 s | 65% late, 600 failed | 0.3% late, none failed |
+| A black hole above 1,400 bytes, 2 KiB writes | All failed | None failed after 5 s, and no takeover |
+| 24 boards with devices in two zones, a lost strip, 10 Mbit/s, a decrease of 0.6 | Not run | Repaired in 83 s; the worst 30 s had 1.16% late, against 0.7% without a fault |
+| `shared-uplink.toml`: the rate; the latency is back after | Not run | 1.5 s; 3.5 s |
+
+On 300 boards at 240,000 messages/s, one run of the first version cost the same 213 µs per message as 0.5.0. But 21% were late
+instead of 7%, at twice the steal time, and the slowest waited for admission. Any shared delay of 100 ms then shrank the
+window, which a stalled tunnel between VMs can cause. Now only paths with a limited rate do. That run was not repeated.
+
+## Wrong guesses
+
+- **Subtracting the jitter from the delay.** A queue at 90% use varies as much as its mean, so the signal vanished when it was needed.
+  The baseline is now the minimum of the smoothed round trip, which includes only the jitter of quiet times.
+- **Starting the baseline at the first sample.** After a blackout that sample is from a full queue, and the goodput stayed at 60% of the capacity.
+  It starts at zero. The price: a new path with a round trip of over 40 ms merges packets for its first seconds.
+- **A strict limit on delay alone.** Beside other senders' transfers, a live flow waited for 659 ms instead of under 100, and the link was 65% used.
+  A floor of 75% of the usual rate did not prevent that. Without loss, the limit now only fills packets.
+- **The same control law for background work as for bytes.** An unused limit ended, and the next hand-overs filled the queue at once.
+- **Limiting a catch-up at both ends.** The host's offers used its budget, and the follower's budget discarded them.
+- **An increase in proportion to the whole backlog.** Twenty senders at three times the link's rate then lost half of their packets.
+- **Timeouts that follow any delay.** A timeout that was set during a delay of seconds outlasted it, and a random schedule missed the 5 s limit.
+- **Deciding a catch-up's urgency by counting members.** A host with a stalled disk counted itself, so the catch-up that its commit needed waited for the budget.
+- **Feedback from each host about its followers' paths.** The window still grew to 500, because a sample of eight answers rarely had three congested hosts.
+
+## The MTU
+
+RFC 8899 starts at a safe length and probes upward. With 299 peers that costs a full packet per peer, and a smaller default
+would fragment full batches. So a path starts at 1,452 bytes, and data packets serve as probes until three stay unconfirmed.
+Splitting encrypted datagrams below the transport was the simpler alternative. It doubles the loss rate and the packets of
+every full datagram, and needs unauthenticated buffers. With a black hole above 1,372 bytes, the slowest 2 KiB write took 0.5 s.
+
+## Losses on the unreplicated hops
+
+28 nodes with up to 16 ms per hop and 40 ms per sync, which gives about the latency of real boards; 27,000 writes.
+
+| Change | p50 | p98 | p99 | p99.9 | Packets per node and second |
+| --- | --- | --- | --- | --- | --- |
+| None | 62 ms | 119 | 166 | 228 | 324.3 |
+| A repeated reply needs no confirmation | 62 | 103 | 157 | 212 | 321.9 |
+| Answers to copies do not raise the timeout | 62 | 102 | 145 | 210 | 321.8 |
+
+Nothing earlier shows the loss of a request. An ack costs a packet per message, and among 300 boards the next packet to the same
+peer, which would reveal a gap, follows a second later.
+
+The 11 packets at the usual load are a request, a pong, four `Accept`s, four votes and a reply. They are unchanged. Without the ping
+that rides on a first request, the median failover was 0.17 s slower ([congestion.md](congestion.md)). Delaying two followers to
+merge their packets would leave each commit to exactly two, so that 4% of the writes wait for a retransmission.
+
+## Three deletions from admission
+
+Each mechanism was switched off, and the scripted and simulated tests of overload were run. The site testbed was not.
+
+| Without | Result |
+| --- | --- |
+| The backlog of a stalled flow, leaving only suspension | Three scripted tests fail, and so does the heal at ten times the capacity. Suspension covers only cells without a majority. |
+| Turns for the first publish of each stream | Two scripted tests fail. A host would first need a queue per sender, which was not built. |
+| The credit delay | All 13 simulated tests pass, but they have at most 24 ingresses, and the delay exists for 300. It stays until `hot-cell-site` has run without it. |
+
+## The 5 s limit after a blackout
+
+`tools/simulator/tests/simulation/blackout.rs` has the disorderly return that once took 10.9 s. With 100 boards and 17,000 cells,
+the longest wait was 3.06 and 1.69 s for two seeds, so the simulator does not reproduce it. It has no MQTT sessions, and this
+scenario sets no clock back. Two strips were down for 8 s, the rollback check takes up to 2.4 s, and an election about 0.5 s. Their sum is
+10.9 s, which suggests that those cells' devices waited for a session record or a directory cell without a majority. That is a guess.
+
+The first version of the pacing was slower than 0.5.0 on 300 boards. These are the median, p99 and worst first answers of one run each.
+No late request was traced there. The bound on timeouts and the narrower rule for the window came afterwards.
+
+| Scenario | 0.5.0, 7% steal time | First version, with other changes, 10% steal time |
+| --- | --- | --- |
+| `three-way-partition` | 1.17; 3.06; 3.77 s | 1.81; 3.95; 7.37 s |
+| `blackout` | 1.44; 3.70; 5.71 s | 1.39; 4.39; 6.47 s |
+
+After the heal, the p50 also stayed at 120 ms instead of 75. The likely cause is that the jitter of the tunnels between VMs kept the
+background budget low, so that commits lacked their two spare followers for longer. The next thing to try is to exempt from the budget
+the catch-ups that a live write causes (`offer_snapshot`), because the live rate bounds them.
+
+## What remains
+
+- A link that drops without a queue, such as a policer, looks like random loss.
+- A sustained load of four times the uplink's capacity had a goodput of twice that capacity, but over 1% of its calls timed out
+  instead of being refused. A message that waits 1 s for its path is dropped.
+- After a blackout at 80% of the uplink's capacity, the first write to each cell also needs an election. Up to 5% of the calls are
+  late until about 8 s after the boot.
+- In sweeps of seven triggers and three or four seeds, about one run in fifteen misses the criterion, with up to 1.8% late.
+- Repair over a shared link uses only about half of the spare capacity.
+- Paths with under four packets per second are not paced. Only the window and the retry budget bound their requests.
+- Admission counts a request's payload, not its delta, so an overload of 64 KiB rewrites still ends in timeouts.
