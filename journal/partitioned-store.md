@@ -64,9 +64,16 @@ The runs differ in that speed and in other changes of the same day, so a row sho
 | The same with 0.3 cores per board | 700 s | 7.9 ms | 0.57%; 0.00% | 1.9 s | 0.49 | 0 |
 
 On the device path, whose handler uses few keys, the first version ran on a quiet VM at an age of 1,200 s: 0.14% late, 0.02 reads per message and 31 GB a day until the fault.
-Then the successors exceeded their memory and were killed. The chunk cache was 8 MiB in that run, and is now 4.
+Then the successors exceeded their memory and were killed. The chunk cache was 8 MiB in that run, and is now 4. With the later steps and a value cache that yields under pressure,
+14 boards held the load through the fault: on the device path with a worst failover of 2.3 s and 51.5 MiB, and on the direct path with 3.2 s and 0.28 reads per message.
 
 Opening the store of a rebooted board with 10,045 replicas and 320 MB of files took 0.42 s on its card, with 3.4 MB read. 0.5.0 read 272 MB, which takes 12 s.
+
+Fourteen boards converted disks that 0.5.0 had just written, each with about 10,000 replicas in 189 MB. One took 19 s, with a card's syncs but not its rates; it read 469 MB and wrote 179.
+No node exceeded 45 MiB, and the following load was answered correctly.
+
+`benchmark driver --seconds 4 --rate 200000` takes 1.8 µs of CPU per record, with a commit p99 of 9 ms and 20 MiB. On another VM the old store took 2.6 µs, 3 ms and 8 MiB.
+Pauses that shrink when checkpoints are under 5 s apart gave 15 to 16 MiB and the same latency in two alternating runs, and were dropped. No comparison with other systems was repeated.
 
 Where the time goes in the fifth row, for the median board: 54% of the quota in all, of which the main thread has 40, page reads 8, commits 3, maintenance 3 and loads 1.
 The card is busy for 27% of the time. With 0.5.0 and no card, loads alone took 39 to 50% of the quota, and maintenance 7 to 10%.
@@ -94,4 +101,4 @@ The card is busy for 27% of the time. With 0.5.0 and no card, loads alone took 3
   which [flash-wear.md](flash-wear.md) weighs against lateness.
 - **Memory.** The store holds up to 2.5 MiB of records, twice that during a checkpoint, 4 MiB of chunks and about 3 MiB for a fold. None of it yields when the node is under pressure.
 - A damaged header block retires the replica ID, although the chunks and bases hold the same changes.
-- Not run: 24 boards or more, two hours, an age of 3,600 s, a real card, or a conversion of 10,000 replicas on a card.
+- Not run: 24 boards or more, two hours, an age of 3,600 s, a real card, or a conversion at a card's rates.
