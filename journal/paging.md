@@ -39,7 +39,7 @@ Three things were easy to miss:
 
 `scenarios/target-a.toml` on 14 boards with cards, disks aged for 120 s, 400 messages/s per board, one board lost. One run each, on 6 cores
 of a busy 32-core VM. The direct path edits a random key; the device path uses one key. Reads are per message before the fault.
-The rows differ in the store too: the last has its smaller chunk cache and its separate partitions for small values.
+The rows differ in the store too: the last four have its smaller chunk cache and its separate partitions for small values.
 
 | Build | Path | Device reads | Whole loads/s | Peak MiB | Late after the fault | Worst failover |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -48,6 +48,8 @@ The rows differ in the store too: the last has its smaller chunk cache and its s
 | Whole values evicted last, cache of 12 MiB, restarted disks | Both | | | Killed | | |
 | **Whole values evicted last, cache of 8 MiB** | Direct | 0.28 | 0.3 | 50.4 | 0.00% | 3.2 s |
 | | Device | 0.01 to 0.02 | 0.0 | 51.5 | 0.17% | 2.3 s |
+| The same, aged for 900 s, on a quiet VM | Direct | 0.48 to 0.51 | 12 to 16 | 59.0 | At most 0.38% per window | 4.7 s |
+| | Device | 0.01 | 0.0 | 55.2 | 0.16% | 3.9 s |
 
 **A few whole loads cost 8 MiB.** A value was evicted after 1 + 32 KiB / its size passes, and passes are quick when few pages can go. The
 14 loads a second looked harmless, but kept the store's chunk cache full, at the expense of the page cache.
@@ -62,7 +64,10 @@ the functions of paging had 0.4% of the nodes' samples, and those of packing 0.1
 
 - **The direct path misses 0.2 reads per message.** The cache is full with the small cells and the used pages of the others, so 56% of its messages
   miss, and 15 MB of page cache serve half of those. The rest of the heap takes 17 MB. Smaller hosts (1.4 KB each) and values (about 1 KB beside the state) are the next step.
+- **On older disks it gets worse**: whole loads return, and the page cache falls to 7 MB. The probable cause is that the logs of changes fill the cache.
+  They should request folds from 2 MiB, but only for a base that the node has had for 300 s, and aging runs six times faster than real time.
+  A run of 20 minutes at the true rate would tell, with a metric of the logs' size. If it confirms this, weigh `MIN_FOLDED_BASE_AGE` against wear.
 - Each miss on the direct path costs a second run and a wake-up. The thread that reads pages takes 6% of the quota, with the card's emulation.
 - A large single value is one page, and sections other than the state are never paged.
-- A fold is requested only for a base older than 300 s, which no run here has reached. Only a scripted test covers it.
+- Only a scripted test covers the request of a fold, and no run has lasted for hours.
 - Hosts still run a forecast and then replay it ([run-batching.md](run-batching.md)).
