@@ -66,6 +66,7 @@ The runs differ in that speed and in other changes of the same day, so a row sho
 On the device path, whose handler uses few keys, the first version ran on a quiet VM at an age of 1,200 s: 0.14% late, 0.02 reads per message and 31 GB a day until the fault.
 Then the successors exceeded their memory and were killed. The chunk cache was 8 MiB in that run, and is now 4. With the later steps and a value cache that yields under pressure,
 14 boards held the load through the fault: on the device path with a worst failover of 2.3 s and 51.5 MiB, and on the direct path with 3.2 s and 0.28 reads per message.
+The same build at an age of 900 s on quiet VMs had worst failovers of 3.9 and 4.7 s, with 0.01 and 0.5 to 0.6 reads per message, and 30 and 42 GB a day.
 
 Opening the store of a rebooted board with 10,045 replicas and 320 MB of files took 0.42 s on its card, with 3.4 MB read. 0.5.0 read 272 MB, which takes 12 s.
 
@@ -88,6 +89,7 @@ The card is busy for 27% of the time. With 0.5.0 and no card, loads alone took 3
 - **"Small partitions merge by themselves."** The fold of a full partition closed the open partition of every group, and a board kept 286 partitions instead of about 130.
   The fix has a test, and no measurement on boards.
 - **"A start may forget a damaged value."** The old start verified every entry. The footer now lists such cells.
+- **"An obsolete base is harmless while the log has a newer value."** A start kept such a base after a tombstone, and its fold reported damage that did not exist. Seed 203 of the test with random sizes found it.
 - The scrub evicted only the range that it was about to read. Linux keeps a large folio that such a range covers in part, so the scrub now evicts the whole file.
 
 ## What stands in the way

@@ -148,8 +148,8 @@ pub struct StoredCells {
 }
 
 impl StoredCells {
-    /// Reads the headers of `catalog`, applies `memtables` in order, and removes the cells that then
-    /// have a tombstone from the catalog.
+    /// Reads the headers of `catalog`, removes the cells with a tombstone from it, and applies
+    /// `memtables` in order.
     pub(crate) fn read_all(
         catalog: &mut Catalog,
         memtables: [&Memtable; 2],
@@ -162,6 +162,10 @@ impl StoredCells {
             merge.peek_cell()?.into_iter().chain(logged_cells.last().copied()).min()
         {
             let mut stored = merge.read_cell(cell)?;
+            // The catalog describes only the data files, whatever the log adds.
+            if !matches!(stored, Some(StoredCell::Record(_))) {
+                catalog.remove_cell(cell);
+            }
             if logged_cells.pop_if(|logged| *logged == cell).is_some() {
                 for memtable in memtables {
                     let mut updates = Vec::new();
@@ -169,9 +173,6 @@ impl StoredCells {
                     let operations = decode_operations(base).chain(decode_operations(&updates));
                     operations.for_each(|operation| operation.apply_to_header(&mut stored));
                 }
-            }
-            if !matches!(stored, Some(StoredCell::Record(_))) {
-                catalog.remove_cell(cell);
             }
             if let Some(stored) = stored {
                 cells.block.add_cell(cell, stored);

@@ -89,6 +89,13 @@ fn keeps_every_record_with_any_sizes() {
     list_seeds(40).for_each(run_random_sizes);
 }
 
+/// A start finds an obsolete base of a cell whose tombstone is in a data file, and whose new value is
+/// in the log. A fold must not take that base for a damaged value.
+#[test]
+fn start_discards_the_base_before_a_tombstone() {
+    run_random_sizes(203);
+}
+
 #[test]
 fn survives_each_fault_at_every_step_of_checkpoints_folds_and_header_merges() {
     let options = StoreOptions {
