@@ -25,6 +25,7 @@ today's.
 - [Clocks](swarm-clock.md): durations and calendar time without a trusted clock.
 - [Timers](timers.md): failed timers and calendar timers.
 - [Sends](sends.md): any number of senders in bounded space.
+- [Outbox limits](outbox-limits.md): reserves, and finding cycles of sends.
 - [Subscriptions](subscriptions.md): pushing events instead of polling.
 - [Fallbacks](fallbacks.md): current values that expire into a safe state.
 - [Deleted cells](deleted-cells.md): keeping versions and deduplication in little memory.
@@ -36,6 +37,8 @@ today's.
 - [MQTT](mqtt.md): guarantees for devices that hold no sequence numbers.
 - [MQTT sessions](mqtt-sessions.md): sessions and wills that outlive their node.
 - [MQTT delivery](mqtt-delivery.md): values as state, commands as a queue.
+- [Delivery cursors](delivery-cursors.md): one cursor per device, in the cell that emits its commands.
+- [Interface differences](interface-differences.md): text payloads, expired events in a replay, and the Mosquitto bridge.
 - [MQTT publishers](mqtt-publishers.md): resends, wills and takeovers.
 - [Floating addresses](floating-addresses.md): one broker address that survives its board.
 - [TLS](tls.md): certificates without an outside authority.
@@ -51,6 +54,9 @@ today's.
 ## Storage and transport
 
 - [Storage](storage.md): a reused log, and snapshots that defer folding.
+- [Partitioned store](partitioned-store.md): partitions, separate headers, and the conversion.
+- [Paging](paging.md): values that load in pages.
+- [Packed replicas](packed-replicas.md): idle replicas in tens of bytes.
 - [Flash wear](flash-wear.md): written bytes against latency.
 - [Checkpoint pacing](checkpoint-pacing.md): snapshots that do not delay messages.
 - [Transport](transport.md): Noise over UDP, with admission at the receiver.
@@ -61,6 +67,8 @@ today's.
 
 - [Overload](overload.md): refusing excess requests while keeping goodput.
 - [Congestion](congestion.md): retry traffic that collapsed 300 nodes.
+- [Congestion control](congestion-control.md): pacing of paths, the background budget, and the MTU.
+- [Degraded boards](degraded-boards.md): how a slow board recognizes itself.
 - [Backlog](backlog.md): the retries that wait after an outage.
 - [Scheduler](scheduler.md): one mechanism for every overload.
 - [Unreachable peers](unreachable-peers.md): a bounded cost for partitions and blackouts.
@@ -96,6 +104,9 @@ today's.
 - [Simulator](simulator.md): a deterministic swarm in one thread.
 - [Testbed](testbed.md): faults on real processes, and checking long histories.
 - [Site testbed](site-testbed.md): 300 to 1,000 nodes with a board's limits.
+- [Cards and degraded boards](cards-and-degraded-boards.md): a testbed that shows age, and where the time goes.
+- [Test suites](test-suites.md): running them side by side.
+- [Check of sends](sends-check.md): sends, callbacks and expiry, by a model that did not write them.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
 - [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
 - [Code review](code-review.md): defects found by reading, and every change to an existing test.
