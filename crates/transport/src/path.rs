@@ -27,6 +27,8 @@ const MAX_REPORTED_PACKET_INTERVAL: Duration = Duration::from_millis(250);
 const LOSS_WEIGHT: f32 = 1.0 / 32.0;
 /// A longer run of lost packets counts as this many, because it shows an outage and not a rate.
 const MAX_LOSS_RUN: i16 = 8;
+/// The packets that are missing after so long a silence were lost in an outage, and not in a queue.
+const OUTAGE_DURATION: Duration = Duration::from_millis(500);
 /// The weight of one sample in the smoothed round trip.
 const DELAY_WEIGHT: f32 = 0.125;
 /// Random delay rarely makes two consecutive samples exceed this multiple of the baseline.
@@ -103,6 +105,7 @@ pub struct Path {
     /// The packets sent since the peer's last report.
     sent_count: u32,
     sent_at: Timestamp,
+    received_at: Timestamp,
     reported_at: Timestamp,
     /// The wrapping count of the peer's packets that did not arrive.
     lost_count: u8,
@@ -154,7 +157,10 @@ impl Path {
     }
 
     /// `skipped_count` packets are missing before this one. It is negative for a late packet.
-    pub fn record_received_packet(&mut self, skipped_count: i16) {
+    pub fn record_received_packet(&mut self, now: Timestamp, skipped_count: i16) {
+        if now - std::mem::replace(&mut self.received_at, now) >= OUTAGE_DURATION {
+            return;
+        }
         self.lost_count =
             self.lost_count.wrapping_add_signed(skipped_count.clamp(-1, MAX_LOSS_RUN) as i8);
     }

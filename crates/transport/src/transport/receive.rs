@@ -183,7 +183,7 @@ impl Transport {
         if is_newest {
             peer.observe_address(now, arrival.source);
         }
-        peer.path.record_received_packet(skipped_count);
+        peer.path.record_received_packet(arrival.time, skipped_count);
         peer.mtu.record_received_packet(arrival.datagram_bytes);
         let mut reassembled_messages = Vec::new();
         let mut remaining_frames = frames;

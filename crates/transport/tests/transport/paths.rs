@@ -58,6 +58,16 @@ fn random_loss_and_reordering_delay_no_message() {
     }
 }
 
+#[test]
+fn losses_of_an_outage_do_not_count_toward_the_loss_ratio() {
+    let mut network = Network::new(2, LOSSLESS_LINK, 0);
+    for (loss_rate, duration) in [(0.0, SECOND), (1.0, 2 * SECOND), (0.0, SECOND / 2)] {
+        network.link.loss_rate = loss_rate;
+        exchange_messages(&mut network, 1..2, 100, 100 * MILLISECOND, duration);
+    }
+    assert_eq!(get_path(&network).loss_ratio, 0.0);
+}
+
 /// The senders offer three times the rate of the link to node 0.
 #[test]
 fn many_senders_keep_a_link_busy_without_overflowing_its_queue() {
