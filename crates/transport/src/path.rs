@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use cellswarm_types::flow_control::{
     CONGESTION_LOSS_RATIO, LONG_QUEUE_DELAY, MAX_MESSAGE_AGE, MIN_CONGESTION_DELAY,
-    OVERLOAD_QUEUE_DELAY, PATH_OBSERVATION_LIFETIME, REPORT_INTERVAL, SHORT_QUEUE_DELAY,
-    SPARE_CAPACITY_DELAY,
+    OVERLOAD_QUEUE_DELAY, PATH_OBSERVATION_LIFETIME, REPORT_INTERVAL, RESUMPTION_QUEUE_DELAY,
+    SHORT_QUEUE_DELAY, SPARE_CAPACITY_DELAY,
 };
 use cellswarm_types::{PathDelay, Priority, Timestamp};
 
@@ -29,6 +29,11 @@ const LOSS_WEIGHT: f32 = 1.0 / 32.0;
 const MAX_LOSS_RUN: i16 = 8;
 /// The packets that are missing after so long a silence were lost in an outage, and not in a queue.
 const OUTAGE_DURATION: Duration = Duration::from_millis(500);
+/// After an outage all senders resume at once. For this long, [`RESUMPTION_QUEUE_DELAY`] is therefore an
+/// overload, and decreases are steeper.
+const RESUMPTION_DURATION: Duration = Duration::from_millis(1500);
+const RESUMPTION_DECREASE_PER_SECOND: f32 = 6.0;
+const MIN_RESUMPTION_DECREASE_FACTOR: f32 = 0.15;
 /// The weight of one sample in the smoothed round trip.
 const DELAY_WEIGHT: f32 = 0.125;
 /// Random delay rarely makes two consecutive samples exceed this multiple of the baseline.
@@ -106,6 +111,7 @@ pub struct Path {
     sent_count: u32,
     sent_at: Timestamp,
     received_at: Timestamp,
+    resumption_end: Timestamp,
     reported_at: Timestamp,
     /// The wrapping count of the peer's packets that did not arrive.
     lost_count: u8,
@@ -159,6 +165,9 @@ impl Path {
     /// `skipped_count` packets are missing before this one. It is negative for a late packet.
     pub fn record_received_packet(&mut self, now: Timestamp, skipped_count: i16) {
         if now - std::mem::replace(&mut self.received_at, now) >= OUTAGE_DURATION {
+            if skipped_count > 0 {
+                self.resumption_end = now + RESUMPTION_DURATION;
+            }
             return;
         }
         self.lost_count =
@@ -219,10 +228,17 @@ impl Path {
             || self.foreground.is_overloaded(now)
                 && self.loss_ratio >= CONGESTION_LOSS_RATIO / 2.0
                 && queue_delay >= SPARE_CAPACITY_DELAY;
-        let is_overloaded = has_new_loss && is_overflowing || queue_delay >= OVERLOAD_QUEUE_DELAY;
+        let is_resuming = now < self.resumption_end;
+        let max_delay = if is_resuming { RESUMPTION_QUEUE_DELAY } else { OVERLOAD_QUEUE_DELAY };
+        let is_overloaded = has_new_loss && is_overflowing || queue_delay >= max_delay;
         let is_draining = round_trip.latest < DRAINING_FRACTION * round_trip.smoothed;
-        let factor = (1.0 - self.loss_ratio - queue_delay.as_secs_f32() * DECREASE_PER_SECOND)
-            .clamp(MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
+        let (decrease, min_factor) = if is_resuming {
+            (RESUMPTION_DECREASE_PER_SECOND, MIN_RESUMPTION_DECREASE_FACTOR)
+        } else {
+            (DECREASE_PER_SECOND, MIN_DECREASE_FACTOR)
+        };
+        let factor = (1.0 - self.loss_ratio - queue_delay.as_secs_f32() * decrease)
+            .clamp(min_factor, MAX_DECREASE_FACTOR);
         let foreground = match queue_delay {
             delay if delay >= SHORT_QUEUE_DELAY && is_draining => Signal::ShortQueue,
             _ if is_overloaded => Signal::Overload { factor },

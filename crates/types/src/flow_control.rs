@@ -19,6 +19,8 @@ pub const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
 pub const LONG_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// From this queue delay on, a path is overloaded even without loss.
 pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(400);
+/// The same just after an outage of the path. It exceeds the queue of a switch port.
+pub const RESUMPTION_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// In bytes per second, for each peer and for each of foreground and background traffic.
 pub const MIN_PACING_RATE: f32 = 1500.0;
 /// How far packets may run ahead of their rate.
@@ -256,6 +258,7 @@ assert_ascending!(
     SPARE_CAPACITY_DELAY,
     SHORT_QUEUE_DELAY,
     LONG_QUEUE_DELAY,
+    RESUMPTION_QUEUE_DELAY,
     OVERLOAD_QUEUE_DELAY
 );
 // The protocol sees each measurement, and a limit outlasts the measurement that caused it.
