@@ -1,5 +1,6 @@
 //! The steps of a recovery that a member performs for the coordinator.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use cellswarm_types::{
     Ballot, CellError, CellId, CellName, Config, ErrorCode, Operation, Priority, RecordHeader,
     ReplicaId, StoredCell, Value, ValueId, ValueStatus, codec, get_generation,
 };
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLockReadGuard;
 
@@ -21,6 +23,7 @@ use crate::{Control, Deadline, PeerService, ServiceId};
 const GENERATION_FILE_NAME: &str = "generation";
 /// A value can exceed the size limit of a peer call.
 const COPY_CHUNK_BYTES: usize = 2 << 20;
+const MAX_CONCURRENT_LOADS: usize = 8;
 const INSTALLATION_TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -222,7 +225,21 @@ impl Control {
     ) -> Result<(), CellError> {
         let _guard = self.lock_promise(request.run).await?;
         self.node.remove_replicas(request.lost_replicas).await?;
-        self.node.freeze_records(request.cells).await
+        self.node.freeze_records(request.cells.clone()).await?;
+        self.verify_values(BTreeSet::from_iter(request.cells)).await
+    }
+
+    /// Only a load finds damage. Until then, a survey would rank a damaged copy by its header, above an
+    /// intact one.
+    async fn verify_values(&self, cells: BTreeSet<CellId>) -> Result<(), CellError> {
+        let mut stored = self.node.list_stored_cells(move |cell| cells.contains(&cell)).await?;
+        stored.retain(|(_, stored)| matches!(stored, StoredCell::Record(_)));
+        stream::iter(stored)
+            .map(Ok)
+            .try_for_each_concurrent(MAX_CONCURRENT_LOADS, |(cell, _)| async move {
+                self.node.load_value(cell).await.map(drop)
+            })
+            .await
     }
 
     pub(super) async fn handle_copy_fetch(

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellswarm_types::{
-    Ballot, CellId, CellName, Config, RecordHeader, ReplicaId, StoredCell, ValueStatus,
+    Ballot, CellId, CellName, Config, Epoch, RecordHeader, ReplicaId, StoredCell, ValueId,
+    ValueStatus,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,10 @@ pub(super) struct CellSurvey {
     copies: Vec<(CopyLocation, RecordHeader)>,
 }
 
+fn rank_copy((location, header): &(CopyLocation, RecordHeader)) -> (Epoch, ValueId, bool) {
+    (header.config.epoch, header.accepted, !location.is_retired())
+}
+
 impl CellSurvey {
     pub fn add_config(&mut self, config: Config) {
         if self.config.as_ref().is_none_or(|known| known.epoch < config.epoch) {
@@ -52,15 +57,15 @@ impl CellSurvey {
         }
     }
 
+    /// A copy whose base is damaged has version 0 and no state, so it goes last whatever its epoch.
     pub fn find_latest_copy(&self) -> Option<&(CopyLocation, RecordHeader)> {
-        self.copies.iter().max_by_key(|(location, header)| {
-            (header.config.epoch, header.accepted, !location.is_retired())
-        })
+        self.copies.iter().max_by_key(|copy| (copy.1.accepted.version > 0, rank_copy(copy)))
     }
 
     /// Returns the configs that need a majority: the latest, and the next if that one is sealed.
     pub fn list_required_configs(&self) -> impl Iterator<Item = &Config> {
-        let next = self.find_latest_copy().and_then(|(_, header)| match &header.status {
+        let latest = self.copies.iter().max_by_key(|copy| rank_copy(copy));
+        let next = latest.and_then(|(_, header)| match &header.status {
             ValueStatus::Sealed { next, .. } if Some(&header.config) == self.config.as_ref() => {
                 Some(&**next)
             }
@@ -93,8 +98,6 @@ impl CellSurvey {
 
 #[cfg(test)]
 mod tests {
-    use cellswarm_types::ValueId;
-
     use super::*;
 
     fn create_config(epoch: u64, members: [u64; 3]) -> Config {
@@ -156,5 +159,17 @@ mod tests {
             (None, create_copy(1, 2, 6)),
         ]);
         assert_eq!(survey.find_latest_copy().unwrap().1, create_copy(1, 2, 7));
+    }
+
+    #[test]
+    fn prefers_an_earlier_epoch_to_a_copy_without_a_valid_value() {
+        let intact = create_header(create_config(0, [1, 2, 3]), 1, 9);
+        let damaged = RecordHeader {
+            promised: Ballot::FROZEN,
+            accepted: ValueId::default(),
+            ..create_header(create_config(1, [1, 2, 4]), 1, 12)
+        };
+        let survey = create_survey([(None, intact.clone()), (None, damaged)]);
+        assert_eq!(survey.find_latest_copy().unwrap().1, intact);
     }
 }
