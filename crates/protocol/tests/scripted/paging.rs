@@ -45,6 +45,16 @@ fn run_step(transaction: &mut Transaction, step: &str) -> Result<String, CellErr
             let setting = TimerSetting::new("paged", format!("add:{key}").into(), schedule);
             return transaction.set_timer("timer", setting).map(|()| "set".into());
         }
+        "require" if read_counter(transaction, key)? == Some(0) => {
+            return Err(ErrorCode::HandlerError.with_message(format!("{key} is 0")));
+        }
+        // `key` is a delay in milliseconds, and then the timer's steps, all separated by commas.
+        "schedule_steps" => {
+            let (delay_ms, steps) = key.split_once(',').unwrap();
+            let schedule = TimerSchedule::Delay { delay_ms: delay_ms.parse().unwrap() };
+            let setting = TimerSetting::new("paged", steps.replace(',', " ").into(), schedule);
+            return transaction.set_timer(delay_ms, setting).map(|()| "set".into());
+        }
         _ => {}
     }
     Ok(read_counter(transaction, key)?.map_or("absent".into(), |counter| counter.to_string()))
@@ -157,6 +167,21 @@ fn timer_fires_once_after_its_miss() {
     cluster.run_for(1000);
     assert_eq!(count_reads(&cluster), (1, 1, 0));
     assert_eq!(run_steps(&mut cluster, "get:key-77"), "1");
+}
+
+#[test]
+fn retry_after_a_later_timer_runs_only_if_they_commute_on_a_partial_state() {
+    for (last_step, expected) in [("get:key-77", "2 1"), ("delete:key-77", "1 1")] {
+        let mut cluster = create_paged_cluster();
+        let failing_timer = format!("schedule_steps:500,require:key-200,add:key-9,{last_step}");
+        run_steps(&mut cluster, &format!("add:key-9 {failing_timer}"));
+        run_steps(&mut cluster, "schedule_steps:700,add:key-77");
+        cluster.run_for(1000);
+        run_steps(&mut cluster, "add:key-200");
+        cluster.run_for(5000);
+        assert_eq!(run_steps(&mut cluster, "get:key-9 get:key-77"), expected);
+        assert_replicas_agree(&mut cluster);
+    }
 }
 
 #[test]

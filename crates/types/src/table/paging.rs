@@ -76,6 +76,11 @@ impl Table {
         self.page_map.as_ref().is_none_or(|map| map.evicted_entry_count == 0)
     }
 
+    /// Equals `==` for two tables that lack the same pages, such as changed clones of one table.
+    pub fn has_equal_resident_entries(&self, other: &Self) -> bool {
+        self.iter_resident(Bound::Unbounded).eq(other.iter_resident(Bound::Unbounded))
+    }
+
     /// True if the table has a base, so that pages can be evicted.
     pub fn is_paged(&self) -> bool {
         self.page_map.is_some()

@@ -21,7 +21,8 @@ pub(super) struct OrderCheck {
     /// `None` until the retry has succeeded.
     retry_outcome: Option<RunOutcome>,
     dry_run_count: usize,
-    /// The state after the runs of the current order, and the deployment that has written it.
+    /// The state after the runs of the current order, and the deployment that has written it. Each state
+    /// here lacks the same pages as that of `retry`, and a run that needs one restarts the check.
     state: Table,
     state_deployment: DeploymentNumber,
     /// What the later timers have changed after the retry.
@@ -106,7 +107,7 @@ impl OrderCheck {
             self.state_deployment = self.retry.state_deployment;
         }
         if self.dry_run_count == 2 * calls.len() + 1 {
-            let is_equal = self.state.iter().eq(self.expected_state.iter());
+            let is_equal = self.state.has_equal_resident_entries(&self.expected_state);
             let outcome = self.retry_outcome.take().filter(|_| is_equal);
             return outcome.map_or(CheckStep::Park, |outcome| CheckStep::Commit(outcome.into()));
         }
