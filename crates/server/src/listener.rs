@@ -51,7 +51,8 @@ const PRESSURE_DIVISOR: usize = 4;
 const EXHAUSTED_CONNECTION_BYTES: usize = 3 << 20;
 /// This many connections with an `admin` token are admitted despite memory pressure.
 const MAX_OPERATOR_CONNECTIONS: usize = 32;
-const RESERVED_FILE_DESCRIPTORS: u64 = 256;
+/// The store keeps each of its data files open, and a large one has several hundred.
+const RESERVED_FILE_DESCRIPTORS: u64 = 1024;
 /// The record type of a handshake (RFC 8446, section 5.1).
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 /// With the default of rustls, 512 slow readers would hold 32 MiB of encrypted records.
@@ -99,10 +100,9 @@ impl ConnectionLimit {
     pub fn new(requested_count: u32) -> Self {
         let required_files = u64::from(requested_count) + RESERVED_FILE_DESCRIPTORS;
         let file_limit = rlimit::increase_nofile_limit(required_files).unwrap_or(required_files);
-        let max_connections =
-            file_limit.min(required_files).saturating_sub(RESERVED_FILE_DESCRIPTORS).max(1)
-                as usize;
-        if file_limit < required_files {
+        let available_count = file_limit - RESERVED_FILE_DESCRIPTORS.min(file_limit / 2);
+        let max_connections = available_count.min(requested_count.into()).max(1) as usize;
+        if available_count < requested_count.into() {
             tracing::warn!(
                 max_connections,
                 file_limit,
