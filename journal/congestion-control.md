@@ -148,9 +148,25 @@ No late request was traced there. The bound on timeouts and the narrower rule fo
 | `three-way-partition` | 1.17; 3.06; 3.77 s | 1.81; 3.95; 7.37 s |
 | `blackout` | 1.44; 3.70; 5.71 s | 1.39; 4.39; 6.47 s |
 
-After the heal, the p50 also stayed at 120 ms instead of 75. The likely cause is that the jitter of the tunnels between VMs kept the
-background budget low, so that commits lacked their two spare followers for longer. The next thing to try is to exempt from the budget
-the catch-ups that a live write causes (`offer_snapshot`), because the live rate bounds them.
+With the bound on timeouts and the narrower rule, the partition gave 1.59; 2.91; 4.17 s at 10% steal time. The blackout was not repeated.
+
+A simulated three-way partition of 56 nodes, with 10 ms of jitter and no uplink, then showed another cause. The first report after the heal
+counted the outage's losses, so any queue of 2 ms limited the path to the rate that it had during the outage.
+
+| Variant | p99 of the wait after the heal | Worst |
+| --- | --- | --- |
+| No pacing | 673 ms | 846 ms |
+| The outage's losses count | 1,286 | 3,467 |
+| They do not | 661 | 863 |
+
+That mistake had been what saved the uplink with a queue of 1 s. A path is therefore overloaded from 150 ms for 1.5 s after an outage.
+
+When an eighth of the nodes stalls for 80 ms five times a second, the worst wait is still about 2.2 s, against 1.3 s without pacing, and the
+p99 afterwards is 350 ms against 250. Three attempts at that failed the tests of the uplink: a minimum over 100 to 200 ms as the signal,
+a baseline that starts to rise faster, and catch-ups of live writes outside the budget.
+
+Repair on 300 boards took over 120 s, where 0.5.0 took 28. Its own transfers keep a queue of up to 15 ms, and the budget fell from 5 ms on.
+The lower threshold now applies only after a loss. On 28 simulated nodes without an uplink, a repair then took about 8 s instead of 14.
 
 ## What remains
 
@@ -160,6 +176,6 @@ the catch-ups that a live write causes (`offer_snapshot`), because the live rate
 - After a blackout at 80% of the uplink's capacity, the first write to each cell also needs an election. Up to 5% of the calls are
   late until about 8 s after the boot.
 - In sweeps of seven triggers and three or four seeds, about one run in fifteen misses the criterion, with up to 1.8% late.
-- Repair over a shared link uses only about half of the spare capacity.
+- Repair is slower than it was without a budget. The last change to its threshold was not run on real processes.
 - Paths with under four packets per second are not paced. Only the window and the retry budget bound their requests.
 - Admission counts a request's payload, not its delta, so an overload of 64 KiB rewrites still ends in timeouts.

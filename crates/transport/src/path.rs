@@ -25,6 +25,8 @@ const LINK_OVERHEAD_BYTES: usize = 66;
 const MAX_REPORTED_PACKET_INTERVAL: Duration = Duration::from_millis(250);
 /// The weight of one packet in the loss ratio.
 const LOSS_WEIGHT: f32 = 1.0 / 32.0;
+/// A single loss keeps the ratio above this for about a dozen packets.
+const RECENT_LOSS_RATIO: f32 = 0.02;
 /// A longer run of lost packets counts as this many, because it shows an outage and not a rate.
 const MAX_LOSS_RUN: i16 = 8;
 /// The packets that are missing after so long a silence were lost in an outage, and not in a queue.
@@ -279,9 +281,12 @@ impl Path {
         let round_trip = self.get_round_trip(now);
         let remote_units = self.get_remote(now).map_or(0, |(report, ..)| report.backlog);
         let backlog = self.estimate_backlog(now, queued_bytes) + BACKLOG_UNIT * remote_units.into();
+        // Background transfers keep a queue of their own, which must not stop the repair that starts them.
+        let may_overflow = self.loss_ratio >= RECENT_LOSS_RATIO || now < self.resumption_end;
+        let min_delay = if may_overflow { SPARE_CAPACITY_DELAY } else { SHORT_QUEUE_DELAY };
         let is_delayed = !backlog.is_zero()
             || self.is_limited(now)
-            || round_trip.is_some_and(|trip| trip.get_queue_delay() >= SPARE_CAPACITY_DELAY);
+            || round_trip.is_some_and(|trip| trip.get_queue_delay() >= min_delay);
         let network = round_trip.map_or(Duration::ZERO, |trip| trip.get_queue_delay());
         // Timeouts are derived from these, and must be whole units of `Timestamp`.
         let [network, backlog] =

@@ -11,9 +11,10 @@ pub const PATH_OBSERVATION_LIFETIME: Duration = Duration::from_secs(1);
 /// Behind a queue of [`MIN_CONGESTION_DELAY`], this much loss is congestion.
 pub const CONGESTION_LOSS_RATIO: f32 = 0.1;
 pub const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(2);
-/// From this queue delay on, a path has no spare capacity, and background work slows down.
+/// From this queue delay on, a path with a recent loss has no spare capacity.
 pub const SPARE_CAPACITY_DELAY: Duration = Duration::from_millis(5);
-/// From this queue delay on, background transfers slow down, and a limited rate rises only slowly.
+/// From this queue delay on, no path has any. Background transfers slow down, and a limited rate rises
+/// only slowly.
 pub const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// From this queue delay on, messages wait to share packets.
 pub const LONG_QUEUE_DELAY: Duration = Duration::from_millis(40);
