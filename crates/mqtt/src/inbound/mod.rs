@@ -39,7 +39,7 @@ use resends::ResendFilter;
 pub use resolution::{
     CallPosition, ResolvedCall, convert_to_seconds, has_catalog_miss, resolve_publish,
 };
-use resolution::{RouteResults, is_empty_retained};
+use resolution::{RouteResults, is_empty_retained, try_resolve_publish};
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v5::{DisconnectReasonCode, Packet, PublishAck, PublishAckReason};
 use route_check::{RouteCheck, has_changed_route, has_gained_route};
@@ -399,7 +399,14 @@ impl PublishQueue {
                 progress.pinned_routes =
                     receipt.routes.build_replacement(&routes, &publish.topic).map(Arc::new);
             }
-            self.start_resolution(link, publish, progress);
+            let Session { server, credential, .. } = &*link.session;
+            if progress.pinned_routes.is_none()
+                && let Some((routes, calls)) = try_resolve_publish(server, credential, &publish)
+            {
+                self.add_calls(link, (publish, progress, routes, calls), false);
+            } else {
+                self.start_resolution(link, publish, progress);
+            }
         }
         Ok(())
     }

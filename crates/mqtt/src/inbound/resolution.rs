@@ -55,6 +55,11 @@ pub fn convert_to_seconds(time: SwarmTime) -> u64 {
 }
 
 impl ResolvedCall {
+    fn new(mut request: Request, route_hash: RouteHash) -> Self {
+        request.original_id = request.message_id.take().map(Box::new);
+        Self { request, route_hash }
+    }
+
     /// Returns a request that runs only after its predecessor, and then keeps everything below
     /// `oldest_sequence` from running, which includes all calls of older connections.
     pub fn build_request(&self, client_key: ClientKey, position: CallPosition) -> Request {
@@ -69,6 +74,26 @@ impl ResolvedCall {
         };
         Request { message_id: Some(message_id), ..self.request.clone() }
     }
+}
+
+/// Resolves the usual publish without a future, which would need a large allocation. Returns `None`
+/// unless it has one route, to a known method, and need not wait. Then call [`resolve_publish`].
+pub fn try_resolve_publish(
+    server: &MqttServer,
+    credential: &Credential,
+    publish: &Publish,
+) -> Option<(Arc<RouteTable>, RouteResults<ResolvedCall>)> {
+    let (catalog, routes) = (server.control.get_catalog(), server.get_routes());
+    let [result] = match_routes(&routes, &catalog, publish, &[]).into_inner().ok()?;
+    let (call, route_hash) = result.ok().filter(|_| routes.revision == catalog.revision)?;
+    catalog.resolve_method(call.cell.type_name(), &call.method).ok()?;
+    let request = server.control.build_call(credential, call, Deadline::after(OPERATION_TIMEOUT));
+    let result = match request.now_or_never()? {
+        Ok(request) => Ok(ResolvedCall::new(request, route_hash)),
+        Err(error) if error.code.is_transient() => return None,
+        Err(error) => Err(error.into()),
+    };
+    Some((routes, [result].into()))
 }
 
 /// Waits while the token's rate limit is reached, and during a restore. Omits the routes whose
@@ -89,7 +114,7 @@ pub async fn resolve_publish(
             results.push(match result {
                 Err(reason) => Err(reason),
                 Ok((call, route_hash)) => match authorize_call(server, credential, call).await {
-                    Ok(request) => Ok(ResolvedCall { request, route_hash }),
+                    Ok(request) => Ok(ResolvedCall::new(request, route_hash)),
                     Err(error) => Err(error.into()),
                 },
             });
@@ -119,12 +144,7 @@ async fn authorize_call(
             _ => request.await,
         }
     };
-    let result = retry_transient(build_call).await;
-    result.map(|request| Request {
-        message_id: None,
-        original_id: request.message_id.map(Box::new),
-        ..request
-    })
+    retry_transient(build_call).await
 }
 
 /// True if `results` lack a call because this node knows no such type or method.

@@ -23,7 +23,7 @@ use rmqtt_codec::v3;
 use rmqtt_codec::v5::{self, Connect, Packet};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::{Decoder, Encoder};
-use tokio_util::io::{poll_read_buf, poll_write_buf};
+use tokio_util::io::poll_read_buf;
 use version_3::{downgrade_packet, has_reserved_options, upgrade_packet};
 
 /// Fits a payload of 64 KiB with its topic and properties.
@@ -295,8 +295,11 @@ impl PacketStream {
             return Poll::Ready(());
         }
         while !self.unsent.is_empty() {
-            let result = poll_write_buf(Pin::new(&mut self.stream), context, &mut self.unsent);
-            if !matches!(ready!(result), Ok(1..)) {
+            // A vectored write would pass through the kernel's file layer.
+            let result = Pin::new(&mut self.stream).poll_write(context, &self.unsent);
+            if let Ok(written_bytes @ 1..) = ready!(result) {
+                self.unsent.advance(written_bytes);
+            } else {
                 self.unsent.clear();
                 self.has_write_failed = true;
             }

@@ -19,7 +19,15 @@ const MAX_DATAGRAM_AGE: Duration = Duration::from_secs(10);
 
 type BatchVec<T> = SmallVec<[T; BATCH_CAPACITY]>;
 
+/// Kept between calls, because glibc merges all its small free blocks before an allocation this large.
+/// `recvmmsg` leaves the lengths of the address and the timestamp in it, which one socket never varies.
+struct Headers(MultiHeaders<SockaddrStorage>);
+
+// SAFETY: each call sets the pointers that it follows, except those into the headers' own allocations.
+unsafe impl Send for Headers {}
+
 pub struct ReceiveBatch {
+    headers: Headers,
     buffers: Box<[[u8; RECEIVE_BUFFER_BYTES]; BATCH_CAPACITY]>,
     /// The arrival time, source and length of each datagram.
     arrivals: BatchVec<(Instant, Option<SocketAddr>, usize)>,
@@ -28,17 +36,16 @@ pub struct ReceiveBatch {
 impl ReceiveBatch {
     pub fn new() -> Self {
         let buffers = Box::new([[0; RECEIVE_BUFFER_BYTES]; BATCH_CAPACITY]);
-        Self { buffers, arrivals: BatchVec::new() }
+        let headers = MultiHeaders::preallocate(BATCH_CAPACITY, Some(nix::cmsg_space!(TimeVal)));
+        Self { headers: Headers(headers), buffers, arrivals: BatchVec::new() }
     }
 
     /// Replaces the contents of the batch with the datagrams that are waiting in `socket`.
     pub fn receive_datagrams(&mut self, socket: &UdpSocket) -> io::Result<()> {
         self.arrivals.clear();
-        let mut headers =
-            MultiHeaders::preallocate(BATCH_CAPACITY, Some(nix::cmsg_space!(TimeVal)));
+        let headers = &mut self.headers.0;
         let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
-        let messages =
-            recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)?;
+        let messages = recvmmsg(socket.as_raw_fd(), headers, &mut slices, MsgFlags::empty(), None)?;
         let (now, calendar_time) = (Instant::now(), SystemTime::now());
         self.arrivals.extend(messages.map(|message| {
             let arrival_time =
@@ -75,14 +82,19 @@ pub fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
     ipv4_address.or_else(|| address.as_sockaddr_in6().map(|&address| address.into()))
 }
 
-#[derive(Default)]
 pub struct SendBatch {
+    headers: Headers,
     /// The first `destinations.len()` buffers hold datagrams. The others only keep their capacity.
     buffers: [Vec<u8>; BATCH_CAPACITY],
     destinations: Vec<Option<SockaddrStorage>>,
 }
 
 impl SendBatch {
+    pub fn new() -> Self {
+        let headers = Headers(MultiHeaders::preallocate(BATCH_CAPACITY, None));
+        Self { headers, buffers: Default::default(), destinations: Vec::new() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.destinations.is_empty()
     }
@@ -115,11 +127,11 @@ impl SendBatch {
         Ok(())
     }
 
-    fn send_prefix(&self, socket: &UdpSocket) -> io::Result<usize> {
+    fn send_prefix(&mut self, socket: &UdpSocket) -> io::Result<usize> {
         let buffers = &self.buffers[..self.destinations.len()];
         let slices: BatchVec<_> = buffers.iter().map(|buffer| [IoSlice::new(buffer)]).collect();
-        let mut headers = MultiHeaders::preallocate(slices.len(), None);
+        let headers = &mut self.headers.0;
         let (descriptor, flags) = (socket.as_raw_fd(), MsgFlags::empty());
-        Ok(sendmmsg(descriptor, &mut headers, &slices[..], &self.destinations, [], flags)?.count())
+        Ok(sendmmsg(descriptor, headers, &slices[..], &self.destinations, [], flags)?.count())
     }
 }

@@ -67,7 +67,7 @@ impl DatagramPort {
             saturated_at: None,
             reachability: ReachabilityTable::default(),
             receive_batch: ReceiveBatch::new(),
-            send_batch: SendBatch::default(),
+            send_batch: SendBatch::new(),
             datagram_buffer: Vec::new(),
         })
     }
