@@ -1,7 +1,9 @@
 //! Measures the memory of this process and its children against `cellswarm_types::memory`.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -171,11 +173,41 @@ pub(crate) fn list_child_processes() -> Vec<String> {
 }
 
 fn measure_anonymous_bytes(pid: &str) -> u64 {
-    read_kibibyte_field(&Path::new("/proc").join(pid).join("status"), "RssAnon:").unwrap_or(0)
+    // Opening the file would cost as much as each read.
+    static OWN_FILE: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let byte_count = match &*OWN_FILE {
+        Some(file) if pid == "self" => read_anonymous_bytes(file),
+        _ => File::open(format!("/proc/{pid}/statm")).ok().as_ref().and_then(read_anonymous_bytes),
+    };
+    byte_count.unwrap_or(0)
+}
+
+/// The second field of `statm` counts the resident pages, and the third those that are not anonymous.
+fn read_anonymous_bytes(statm: &File) -> Option<u64> {
+    let mut buffer = [0; 128];
+    let length = statm.read_at(&mut buffer, 0).ok()?;
+    let mut fields = str::from_utf8(&buffer[..length]).ok()?.split(' ').map(str::parse::<u64>);
+    let page_count = fields.nth(1)?.ok()?.saturating_sub(fields.next()?.ok()?);
+    Some(page_count * rustix::param::page_size() as u64)
 }
 
 /// Returns bytes.
 fn read_kibibyte_field(path: &Path, name: &str) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     Some(text.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_samples_follow_an_allocation() {
+        let initial_bytes = measure_anonymous_bytes("self");
+        let _block = std::hint::black_box(vec![1_u8; 64 << 20]);
+        for pid in ["self".into(), std::process::id().to_string()] {
+            let growth_mib = (measure_anonymous_bytes(&pid) - initial_bytes) >> 20;
+            assert!((56..72).contains(&growth_mib), "{pid} grew by {growth_mib} MiB");
+        }
+    }
 }
