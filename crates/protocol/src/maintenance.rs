@@ -19,8 +19,6 @@ const MAX_VISITS_PER_TICK: usize = 1000;
 /// Each visit has several cache misses, so a large table is visited more slowly while few of its
 /// replicas need anything.
 const IDLE_VISITS_PER_TICK: usize = 200;
-/// The same without congestion, when no host balancing waits for the end of a pass.
-const UNCONGESTED_IDLE_VISITS_PER_TICK: usize = 40;
 const IDLE_TICKS_PER_PASS: usize = 50;
 /// A tick is idle if fewer than one in this many visits finds work.
 const IDLE_VISITS_PER_FINDING: usize = 50;
@@ -90,7 +88,7 @@ impl Maintenance {
             if self.is_repair_turn {
                 self.start_repairs(context, replicas);
             }
-            self.visit_replicas(context, replicas, subscriptions, is_congested);
+            self.visit_replicas(context, replicas, subscriptions);
             self.takeovers.queue_cells(context, replicas);
             if context.environment.is_disk_healthy() {
                 self.packed_sweep.run_tick(context, replicas, &mut self.takeovers);
@@ -130,18 +128,14 @@ impl Maintenance {
         context: &mut Context,
         replicas: &mut ReplicaTable,
         subscriptions: &Subscriptions,
-        is_congested: bool,
     ) {
         let action_count =
             if context.is_draining() { DRAINING_ACTIONS_PER_TICK } else { ACTIONS_PER_TICK };
         let replica_count = replicas.iter().len();
         let mut visit_count = replica_count.div_ceil(TICKS_PER_PASS).clamp(1, MAX_VISITS_PER_TICK);
         if self.was_last_tick_idle {
-            let idle_count = match is_congested || context.is_draining() {
-                true => IDLE_VISITS_PER_TICK,
-                false => UNCONGESTED_IDLE_VISITS_PER_TICK,
-            };
-            visit_count = visit_count.min(idle_count.max(replica_count / IDLE_TICKS_PER_PASS));
+            visit_count =
+                visit_count.min(IDLE_VISITS_PER_TICK.max(replica_count / IDLE_TICKS_PER_PASS));
         }
         let search_interval = visit_count.div_ceil(SEARCHING_VISITS_PER_TICK) as u64;
         let allows_optional_move = self.next_optional_move_at <= context.now
