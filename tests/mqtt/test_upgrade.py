@@ -4,7 +4,7 @@ import os
 
 import dev_cluster
 import pytest
-from raw_client import PUBREC, PUBREL, RawClient
+from raw_client import PUBREC, PUBREL, SUBACK, RawClient
 from support import ONE_SHOT, Swarm, run_swarm, wait_until
 
 
@@ -59,3 +59,30 @@ def test_delivers_the_queued_commands_of_an_older_session_once(
         assert all(client.receive_payloads_until("4") == ["70", "4"] for client in clients.values())
         assert swarm.count_drops("recorder") == {}
         close_clients()
+
+
+def test_subscribes_while_an_exchange_of_an_older_session_is_open(tmp_path, monkeypatch):
+    def connect_client():
+        client = RawClient(swarm.get_port(0))
+        client.open_session(swarm.token, "doser")
+        return client
+
+    if not (previous_binary := os.environ.get("CELLSWARM_0_5_0_BINARY")):
+        pytest.skip("CELLSWARM_0_5_0_BINARY is not set")
+    monkeypatch.setattr(dev_cluster, "BINARY", previous_binary)
+    with run_swarm(tmp_path) as swarm:
+        client = connect_client()
+        client.add_subscription("valve/a", 2)
+        swarm.emit_events("a", ("open", 1, ONE_SHOT))
+        packet_id = client.receive_publish().packet_id
+        client.close_socket()
+    monkeypatch.undo()
+    with dev_cluster.run_dev_cluster(tmp_path) as cluster:
+        swarm = Swarm(cluster)
+        client = connect_client()
+        assert client.receive_publish().packet_id == packet_id
+        client.send_subscribe(["cmnd/a/POWER"], 2)
+        assert client.receive_packet()[0] == SUBACK
+        client.send_acknowledgement(PUBREC, packet_id)
+        swarm.emit_events("a", ("pump", {"on": False}))
+        assert client.receive_payloads_until("OFF", unreleased_ids=[packet_id]) == ["OFF"]

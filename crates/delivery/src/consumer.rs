@@ -54,7 +54,7 @@ impl Delivery {
     ) {
         self.change_registration(cell, group, |registration| {
             registration.removed_filters.retain(|&hash| hash != filter.hash);
-            registration.added_filters.push(filter);
+            add_filter(&mut registration.added_filters, filter);
             registration.needs_block |= needs_block && group.is_none();
         });
     }
@@ -71,6 +71,7 @@ impl Delivery {
         for cell in Vec::from_iter(named.chain(known.map(|queue| &queue.cell)).cloned()) {
             self.change_registration(&cell, None, |registration| {
                 registration.added_filters.retain(|filter| filter.hash != hash);
+                registration.removed_filters.retain(|&other| other != hash);
                 registration.removed_filters.push(hash);
             });
         }
@@ -92,9 +93,10 @@ impl Delivery {
         let mut queues =
             self.queues.values().filter(|queue| !queue.is_stalled(environment.get_time()));
         queues.any(|queue| {
-            queue.registration.is_some()
-                || queue.state.filters != queue.stored.filters
-                || queue.state.block.is_some() != queue.stored.block.is_some()
+            // The state of an ended session also differs, but only an owner replaces it.
+            let is_changed = queue.state.filters != queue.stored.filters
+                || queue.state.block.is_some() != queue.stored.block.is_some();
+            queue.registration.is_some() || (queue.is_owner && is_changed)
         })
     }
 
@@ -302,7 +304,10 @@ impl Delivery {
         }
         if request.reads_values {
             self.mark_cancelled_commands(environment, queue, &reply);
-            (queue.verified_until, queue.needs_verification) = (now + MAX_DELAY, false);
+            // A reply can wait at a paused node while another member takes the consumer.
+            let lease_end = request.start_time + Duration::from_millis(GROUP_LEASE_MS);
+            queue.verified_until = lease_end.min(now + MAX_DELAY);
+            queue.needs_verification = false;
         }
         Ok(())
     }
@@ -358,6 +363,8 @@ impl Delivery {
         let is_record_loaded = environment.get_record_status() != RecordStatus::Unloaded;
         let legacy_horizon =
             reply.legacy_log.as_ref().filter(|_| !is_record_loaded).map(|log| log.horizon);
+        let starts = queue.list_filter_starts(history);
+        let has_unknown_start = history.group_start.is_some_and(|group| !group.is_complete);
         let expired =
             reply.expired_commands.iter().map(|command| (command, Some(DropCause::EXPIRED)));
         for (command, cause) in reply.commands.iter().map(|command| (command, None)).chain(expired)
@@ -365,12 +372,23 @@ impl Delivery {
             let is_unknown = Some(command.token) <= legacy_horizon;
             let cause = cause.or(is_unknown.then_some(DropCause::UNCONFIRMED));
             let input = (&queue.cell, command, origin);
-            for mut selection in self.select_command(environment, input, |_| &queue.state.filters) {
-                if selection.matched.filter.group == queue.key.group {
-                    selection.drop_cause = selection.drop_cause.or(cause.clone());
-                    let entry = self.create_entry(environment, (command, origin), selection);
-                    self.add_entry(environment, queue, entry);
-                }
+            let mut selections = self.select_command(environment, input, |_| &starts);
+            selections.retain(|selection| selection.matched.filter.group == queue.key.group);
+            if selections.is_empty()
+                && has_unknown_start
+                && queue.precedes_member(environment, command)
+            {
+                let topic = format!("cells/{}/events/{}", queue.cell, command.name);
+                selections.push(Selection {
+                    stage: Stage::Queued,
+                    drop_cause: Some(DropCause::UNSELECTED),
+                    ..Selection::create_placeholder(topic, true)
+                });
+            }
+            for mut selection in selections {
+                selection.drop_cause = selection.drop_cause.or(cause.clone());
+                let entry = self.create_entry(environment, (command, origin), selection);
+                self.add_entry(environment, queue, entry);
             }
         }
         // A command that was dropped after the first batch still arrives in a later one.
@@ -378,11 +396,8 @@ impl Delivery {
             let dropped =
                 reply.dropped_commands.iter().find(|dropped| dropped.name == last.name)?;
             let missed = if dropped.token <= last.token { dropped } else { last };
-            let groups = self.list_interested_groups(
-                environment,
-                (&queue.cell, missed),
-                Some(&queue.state.filters),
-            );
+            let groups =
+                self.list_interested_groups(environment, (&queue.cell, missed), Some(&starts));
             let is_queued = queue.entries.iter().any(|entry| entry.get_token() == missed.token);
             let is_selected = groups.iter().filter(|(group, _)| *group == queue.key.group);
             let is_certain = is_selected.map(|&(_, is_certain)| is_certain).max()?;
@@ -485,9 +500,11 @@ impl Delivery {
                 }
             }
             queue.state.has_gap &= !registration.clears_gap;
+            // An open exchange delays the block, and its own packets wait for the SUBACK.
             if registration.needs_block
                 && queue.state.block.is_none()
                 && self.await_block(environment, queue)
+                && queue.list_open_ids().next().is_none()
             {
                 queue.registration =
                     Some(Registration { needs_block: true, ..Default::default() }.into());

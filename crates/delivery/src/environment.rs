@@ -3,7 +3,9 @@
 use std::num::NonZeroU16;
 
 use bytes::Bytes;
-use cellswarm_types::{CellName, ClockReading, ConsumerRequest, Event, EventPosition, Timestamp};
+use cellswarm_types::{
+    CellName, ClockReading, ConsumerRequest, Event, EventPosition, SwarmTime, Timestamp,
+};
 
 use crate::{DropCause, Match, Message, QueueKey, StartTime};
 
@@ -60,6 +62,8 @@ pub trait Environment {
     fn convert_payload(&self, matched: &Match, payload: &Bytes) -> Result<Bytes, DropCause>;
     /// The consumers that an epoch below this has updated belong to earlier sessions.
     fn get_session_epoch(&self) -> u64;
+    /// An unconfirmed filter that a consumer stores with an earlier start has since been removed.
+    fn get_min_unconfirmed_start(&self) -> SwarmTime;
 
     fn has_write_capacity(&self) -> bool;
     /// True if the client's packets have waited behind its publishes for a second.

@@ -19,6 +19,7 @@ mod acknowledgements;
 mod consumer;
 mod environment;
 mod fallbacks;
+mod group;
 mod message;
 mod packet_ids;
 mod queue;
@@ -36,6 +37,7 @@ use cellswarm_types::{CellId, ConsumerKey, ConsumerOwner, DenseMap, Timestamp};
 pub use consumer::build_group_key;
 pub use environment::*;
 use fallbacks::Fallbacks;
+pub use group::GroupStart;
 pub use message::{DropCause, Message, Qos, hash_topic};
 pub use packet_ids::PacketIds;
 use queue::Queue;
@@ -212,7 +214,8 @@ impl Delivery {
             load.total_exchange_count += exchange_count;
             if queue.is_stalled(now) {
                 load.has_stalled_exchange |= exchange_count > 0;
-            } else {
+            } else if !queue.entries.is_empty() || queue.request.is_some() {
+                // Any other queue waits only for the session's record, which must delay no value.
                 load.queue_count += 1;
                 load.queued_bytes += byte_count;
                 load.exchange_count += exchange_count;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::packet_ids::Block;
 use crate::selection::Origin;
-use crate::{DropCause, FilterStart, Message, Qos, STALL_TIMEOUT};
+use crate::{DropCause, FilterStart, GroupStart, Message, Qos, STALL_TIMEOUT};
 
 /// Bounds the size of a consumer.
 pub(crate) const MAX_STORED_EXCHANGE_COUNT: usize = 32;
@@ -139,6 +139,19 @@ pub(crate) struct History {
     pub last_commands: Vec<Event>,
     /// The last of those that it would send.
     pub last_selected: Option<FencingToken>,
+    /// Set if it has commands from before the filter of a group's member.
+    pub group_start: Option<GroupStart>,
+}
+
+impl History {
+    pub fn new(through: FencingToken) -> Box<Self> {
+        Box::new(Self {
+            through,
+            last_commands: Vec::new(),
+            last_selected: None,
+            group_start: None,
+        })
+    }
 }
 
 /// The one request of a queue that is in flight.

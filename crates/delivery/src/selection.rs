@@ -153,6 +153,7 @@ impl Delivery {
     /// True if `filter` had started when `command` was emitted. `stored` has the filters of the consumer.
     fn has_filter_started(
         &self,
+        environment: &impl Environment,
         filter: &FilterMatch,
         (command, origin): (&Event, Origin),
         stored: &[FilterStart],
@@ -161,12 +162,19 @@ impl Delivery {
         let has_stored_start = || {
             let age = Duration::from_millis(clock.swarm_time.saturating_sub(command.swarm_time));
             // A group outlasts its members, but a session that was away for longer has ended.
-            (filter.group.is_some()
-                || (filter.is_unconfirmed && age <= self.settings.session_expiry))
+            let may_be_repeated = filter.is_unconfirmed
                 && filter.qos != Qos::AtMostOnce
-                && stored.iter().any(|other| {
-                    other.hash == filter.hash && !other.start.follows_event(command, clock)
-                })
+                && age <= self.settings.session_expiry;
+            let is_current = |start: StartTime| {
+                filter.group.is_some()
+                    || (may_be_repeated
+                        && start.swarm_time >= environment.get_min_unconfirmed_start())
+            };
+            stored.iter().any(|other| {
+                other.hash == filter.hash
+                    && is_current(other.start)
+                    && !other.start.follows_event(command, clock)
+            })
         };
         filter.start_number <= origin.feed_number
             || !follows_event(filter.start, command, clock)
@@ -196,6 +204,7 @@ impl Delivery {
                 || (matched.route_removal.is_some() && origin.is_history && !is_tracked)
                 || matched.progress == LegacyProgress::Finished
                 || !self.has_filter_started(
+                    environment,
                     filter,
                     (command, origin),
                     find_filters(filter.group),
@@ -259,7 +268,13 @@ impl Delivery {
                 continue;
             }
             let command = (last, Origin::default());
-            if self.has_filter_started(&filter, command, stored.unwrap_or_default(), &clock) {
+            if self.has_filter_started(
+                environment,
+                &filter,
+                command,
+                stored.unwrap_or_default(),
+                &clock,
+            ) {
                 groups.push((filter.group, !filter.may_be_removed));
             } else if stored.is_none() && (filter.group.is_some() || filter.is_unconfirmed) {
                 groups.push((filter.group, false));

@@ -361,9 +361,17 @@ impl Delivery {
             !entry.is_settled && (entry.is_tracked || entry.stage != Stage::Finished)
         };
         let request_time = queue.request.as_ref().map(|request| request.start_time);
+        // A settled command delays no value, but it holds a slot for which later commands may wait.
+        let holds_slot = |entry: &Entry| entry.is_settled && entry.is_exchange();
+        let holder_index = queue.entries.iter().position(holds_slot);
         for index in 0..value_index {
             let entry = &queue.entries[index];
-            let awaits_client = entry.stage == Stage::Published;
+            let is_queued = request_time.is_none() && entry.stage == Stage::Queued;
+            let awaited = match holder_index {
+                Some(holder_index) if is_queued => &queue.entries[holder_index],
+                _ => entry,
+            };
+            let awaits_client = matches!(awaited.stage, Stage::Published | Stage::Released);
             let deadline = match request_time {
                 _ if !is_blocking(entry) => continue,
                 _ if awaits_client => {
@@ -388,10 +396,14 @@ impl Delivery {
                 break;
             } else if entry.is_tracked
                 && awaits_client
-                && !entry.message.is_duplicate
+                && !(awaited.message.is_duplicate || awaited.is_single_attempt)
                 && !environment.has_unread_acknowledgements()
             {
                 return Err(CloseCause::Unanswered);
+            } else if queue.key.group.is_some() && queue.verified_until <= now {
+                // Another member may have sent the command.
+                queue.needs_verification = true;
+                break;
             } else if entry.stage != Stage::Finished {
                 self.discard_entry(environment, queue, index, DropCause::STALLED);
                 environment.request_wake(now);

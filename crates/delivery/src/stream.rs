@@ -149,8 +149,8 @@ impl Delivery {
         if batch.gap.is_some_and(|gap| gap.version > previous.version) {
             self.report_gap(environment, &cell);
         }
-        if known.is_none() {
-            self.request_history(environment, &batch);
+        if known.is_none() || feed_number > previous.feed_number {
+            self.request_history(environment, &batch, known.is_some());
         }
         let last_values = match batch.current_values {
             Some(_) => list_last_values(environment, &batch),
@@ -234,7 +234,12 @@ impl Delivery {
         for mut selection in self.select_command(environment, input, find_filters) {
             selection.drop_cause =
                 selection.drop_cause.or(is_expired.then_some(DropCause::EXPIRED));
-            let mut queue = self.open_queue(cell, selection.matched.filter.group);
+            let filter = selection.matched.filter;
+            let mut queue = self.open_queue(cell, filter.group);
+            // An older feed can precede the read that shows whether commands wait for the group.
+            if filter.group.is_some() && origin.feed_number < filter.start_number {
+                queue.history.get_or_insert_with(|| History::new(command.token));
+            }
             let entry = self.create_entry(environment, (command, origin), selection);
             self.add_entry(environment, &mut queue, entry);
             self.queues.insert(queue.key, queue);
@@ -242,20 +247,19 @@ impl Delivery {
     }
 
     /// Makes each queue that may select a command from before the first batch of a cell read those.
-    fn request_history(&mut self, environment: &impl Environment, batch: &EventBatch) {
+    /// If the cell `has_position`, only a group can have any: it began before this member's filter.
+    fn request_history(
+        &mut self,
+        environment: &impl Environment,
+        batch: &EventBatch,
+        has_position: bool,
+    ) {
         for last in &batch.last_commands {
-            for (group, is_selected) in
-                self.list_interested_groups(environment, (&batch.cell, last), None)
-            {
+            let mut groups = self.list_interested_groups(environment, (&batch.cell, last), None);
+            groups.retain(|(group, _)| group.is_some() || !has_position);
+            for (group, is_selected) in groups {
                 let mut queue = self.open_queue(&batch.cell, group);
-                let history = queue.history.get_or_insert_with(|| {
-                    History {
-                        through: batch.cursor,
-                        last_commands: Vec::new(),
-                        last_selected: None,
-                    }
-                    .into()
-                });
+                let history = queue.history.get_or_insert_with(|| History::new(batch.cursor));
                 if history.last_commands.last() != Some(last) {
                     history.last_commands.push(last.clone());
                 }

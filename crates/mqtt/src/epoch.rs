@@ -33,6 +33,10 @@ impl ConnectionEpoch {
         Self(age_ms / RESOLUTION_MS)
     }
 
+    pub fn get_swarm_age(self) -> u64 {
+        self.0 * RESOLUTION_MS
+    }
+
     pub fn from_sequence(sequence: u64) -> Self {
         Self(sequence >> COUNTER_BITS)
     }

@@ -450,6 +450,10 @@ impl Environment for View<'_> {
         0
     }
 
+    fn get_min_unconfirmed_start(&self) -> cellswarm_types::SwarmTime {
+        0
+    }
+
     fn has_write_capacity(&self) -> bool {
         true
     }

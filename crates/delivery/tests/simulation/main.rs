@@ -217,6 +217,32 @@ fn group_continues_after_its_active_member_fails() {
 }
 
 #[test]
+fn member_sends_no_command_after_a_pause_beyond_its_lease() {
+    // Each delay pauses the first member's node at another step of its command.
+    for tick_count in 0..8 {
+        let mut world = World::new(0, Options { is_shared: true, ..RELIABLE }, 1, 200);
+        world.subscribe_filter(ALL_EVENTS);
+        world.connect_device(0, true);
+        world.run_for(1);
+        world.connect_device(1, true);
+        world.run_for(10);
+        let (cell, standby) = (world.site.cells[0].name.id(), world.devices[1].connection.take());
+        let dose = (cell, world.emit_event(0, "dose", false, None));
+        (0..tick_count).for_each(|_| world.run_tick());
+        let was_sent = world.devices[0].client.executed.contains(&dose);
+        let paused = world.devices[0].connection.take();
+        world.devices[1].connection = standby;
+        let stop = (cell, world.emit_event(0, "stop", true, None));
+        world.run_for(10);
+        assert!(world.devices[1].client.executed.contains(&stop));
+        world.devices[0].connection = paused;
+        world.run_for(10);
+        let is_late = world.devices[0].client.executed.contains(&dose) && !was_sent;
+        assert!(!is_late, "the dose follows the stop after a pause at tick {tick_count}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "invariant 2")]
 fn known_issue_wildcard_that_returns_without_the_record_gets_earlier_commands() {
     for seed in 0..8 {

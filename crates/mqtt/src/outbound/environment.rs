@@ -9,13 +9,14 @@ use bytes::Bytes;
 use cellswarm_api::{EVENT_GAP_PROPERTY, EVENT_ID_PROPERTY};
 use cellswarm_control::{Control, Deadline};
 use cellswarm_delivery::{
-    DropCause, Environment, Match, Message, Qos, QueueKey, RecordChange, RecordStatus, Uncertainty,
+    DropCause, Environment, GroupStart, Match, Message, Qos, QueueKey, RecordChange, RecordStatus,
+    Uncertainty,
 };
 use cellswarm_types::{
     CellError, CellName, CellSelector, ClockReading, ConsumerReply, ConsumerRequest, ErrorCode,
-    Event, EventBatch, EventPosition, Interest, Operation, Timestamp, UpdateKind,
+    Event, EventBatch, EventPosition, Interest, Operation, SwarmTime, Timestamp, UpdateKind,
 };
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rmqtt_codec::types::{Publish, QoS};
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep};
 
 use super::bridge::Bridge;
 use super::filter::list_topics;
+use super::group_starts::{GroupStarts, find_group_starts};
 use super::subscriptions::Subscriptions;
 use crate::connection::Link;
 use crate::drops::DropReason;
@@ -41,25 +43,30 @@ const TIMELINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum Reply {
     Consumer(QueueKey, Box<ConsumerReply>),
+    Group(QueueKey, Box<ConsumerReply>, GroupStart),
     Events(Box<EventBatch>),
 }
 
 /// The requests to cells that are in flight. An idle connection has no allocation for them.
 #[derive(Default)]
-pub struct Requests(pub Option<FuturesUnordered<BoxFuture<'static, Result<Reply, CellError>>>>);
+pub struct Requests {
+    pub futures: Option<FuturesUnordered<BoxFuture<'static, Result<Reply, CellError>>>>,
+    /// It has started after the last SUBSCRIBE, and serves all cells.
+    pub group_search: Option<Shared<BoxFuture<'static, Arc<GroupStarts>>>>,
+}
 
 impl Requests {
     fn start_request(
         &mut self,
         request: impl Future<Output = Result<Reply, CellError>> + Send + 'static,
     ) {
-        self.0.get_or_insert_default().push(request.boxed());
+        self.futures.get_or_insert_default().push(request.boxed());
     }
 
     pub fn poll_reply(&mut self, context: &mut Context) -> Result<Option<Reply>, CellError> {
-        match self.0.as_mut().map(|requests| requests.poll_next_unpin(context)) {
+        match self.futures.as_mut().map(|requests| requests.poll_next_unpin(context)) {
             Some(Poll::Ready(Some(result))) => return result.map(Some),
-            Some(Poll::Ready(None)) => self.0 = None,
+            Some(Poll::Ready(None)) => *self = Self::default(),
             Some(Poll::Pending) | None => {}
         }
         Ok(None)
@@ -124,6 +131,16 @@ pub struct ConnectionEnvironment<'a> {
 impl ConnectionEnvironment<'_> {
     fn convert_to_timestamp(&self, time: Instant) -> Timestamp {
         Timestamp::default() + (time - self.start_time)
+    }
+
+    /// Returns `reply` again as a [`Reply::Group`].
+    pub fn request_group_start(&mut self, key: QueueKey, reply: Box<ConsumerReply>) {
+        let control = &self.link.session.server.control;
+        let start_search = || find_group_starts(control.clone()).boxed().shared();
+        let search = self.requests.group_search.get_or_insert_with(start_search).clone();
+        self.requests.start_request(async move {
+            Ok(Reply::Group(key, reply, search.await.get_start(key.group.unwrap_or_default())))
+        });
     }
 
     /// Deletes a bridge's retained messages on the topics whose last values have ended.
@@ -232,6 +249,10 @@ impl Environment for ConnectionEnvironment<'_> {
 
     fn get_session_epoch(&self) -> u64 {
         self.subscriptions.session_epoch.into()
+    }
+
+    fn get_min_unconfirmed_start(&self) -> SwarmTime {
+        self.subscriptions.copy_time
     }
 
     fn has_write_capacity(&self) -> bool {

@@ -8,6 +8,7 @@ mod environment;
 mod feeds;
 mod filter;
 mod filter_list;
+mod group_starts;
 mod legacy_progress;
 mod subscriptions;
 
@@ -131,7 +132,7 @@ impl Outbound {
     /// Uses one replica's copy of a record that is not loaded.
     pub fn load_record_copy(&mut self, link: &Link, copy: RecordCopy) -> Result<(), CellError> {
         self.load_packet_ids(&copy.entries)?;
-        self.subscriptions.load_copy(link, &mut self.feeds, &copy.entries, copy.is_complete)
+        self.subscriptions.load_copy(link, &mut self.feeds, &copy)
     }
 
     pub fn load_record(
@@ -173,6 +174,7 @@ impl Outbound {
         let mut options = subscribe.topic_filters.iter().map(|(_, options)| options);
         self.bridge.is_version_5_bridge |=
             options.any(|options| options.no_local && options.retain_as_published);
+        self.requests.group_search = None;
         self.subscriptions.handle_subscribe(link, (&mut self.feeds, &mut self.delivery), subscribe);
     }
 
@@ -229,7 +231,7 @@ impl Outbound {
         self.requests = Requests::default();
         let (delivery, mut environment) = self.split_environment(link);
         delivery.store_final_progress(&mut environment);
-        let requests = futures_util::stream::iter(self.requests.0).flatten();
+        let requests = futures_util::stream::iter(self.requests.futures).flatten();
         async { _ = timeout(FINAL_UPDATE_TIMEOUT, requests.count()).await }
     }
 
@@ -282,7 +284,16 @@ impl Outbound {
         let Some(reply) = self.requests.poll_reply(context)? else { return Ok(false) };
         let (delivery, mut environment) = self.split_environment(link);
         match reply {
+            Reply::Consumer(key, reply)
+                if delivery.needs_group_start(&environment, key, &reply) =>
+            {
+                environment.request_group_start(key, reply)
+            }
             Reply::Consumer(key, reply) => delivery.handle_reply(&mut environment, key, *reply)?,
+            Reply::Group(key, reply, start) => {
+                delivery.handle_group_start(key, start);
+                delivery.handle_reply(&mut environment, key, *reply)?
+            }
             Reply::Events(batch) => {
                 environment.clear_ended_values(&batch);
                 delivery.handle_read(&mut environment, *batch)

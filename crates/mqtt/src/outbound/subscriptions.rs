@@ -38,7 +38,7 @@ use crate::output_memory::MIN_FREE_BYTES;
 use crate::pattern::{Captures, is_valid_filter};
 use crate::route_history::RemovedRoute;
 use crate::route_table::{RESERVED_TOPIC_PREFIX, RouteTable, may_serve};
-use crate::session_store::{EntryKey, Revision, decode_value};
+use crate::session_store::{EntryKey, RecordCopy, Revision, decode_value};
 
 const MAX_FILTER_COUNT: usize = 8192;
 /// The limit for new filters while the node is short of memory.
@@ -77,6 +77,8 @@ pub struct Subscriptions {
     min_stored_time: SwarmTime,
     /// Until the record is loaded: the filters that its copy lacks have started later.
     copy_end: Option<StartTime>,
+    /// The copy has each filter of the record that has started earlier.
+    pub copy_time: SwarmTime,
     /// The epoch of the session's first connection, or a lower bound of it.
     pub session_epoch: ConnectionEpoch,
     is_epoch_stored: bool,
@@ -132,6 +134,7 @@ impl Subscriptions {
             min_start: Some(start_time),
             min_stored_time: if is_session_unknown { 0 } else { start_time.swarm_time },
             copy_end: None,
+            copy_time: 0,
             session_epoch: match is_session_unknown {
                 true => server.get_announcement(link.session.client_key).min_session_epoch,
                 false => terms.epoch,
@@ -399,16 +402,16 @@ impl Subscriptions {
         &mut self,
         link: &Link,
         feeds: &mut Feeds,
-        entries: &[(EntryKey, Bytes)],
-        is_complete: bool,
+        copy: &RecordCopy,
     ) -> Result<(), CellError> {
-        self.load_entries(link, feeds, entries, FilterSource::Copy)?;
+        self.load_entries(link, feeds, &copy.entries, FilterSource::Copy)?;
         let starts = self
             .filters
             .list_filters()
             .filter(|filter| filter.state.options.qos != QoS::AtMostOnce);
         let latest_start = starts.map(|filter| filter.start_time).max_by_key(get_swarm_time);
-        self.copy_end = latest_start.flatten().filter(|_| is_complete);
+        self.copy_end = latest_start.flatten().filter(|_| copy.is_complete);
+        self.copy_time = if copy.is_complete { copy.connection_time } else { 0 };
         Ok(())
     }
 

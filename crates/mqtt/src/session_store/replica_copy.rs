@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{Section, ValueId};
+use cellswarm_types::{Section, SwarmTime, ValueId};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -25,6 +25,9 @@ pub struct RecordCopy {
     pub entries: Vec<(EntryKey, Bytes)>,
     /// False if it lacks filters, to stay within [`MAX_COPY_BYTES`].
     pub is_complete: bool,
+    /// When the last connection that it knows began. [`ReplicaCopy::into_record`] sets it.
+    #[serde(skip)]
+    pub connection_time: SwarmTime,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +44,8 @@ pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Opti
     let owner: Owner =
         decode_value(state.get(&encode_value(&(KeyKind::Owner, client_key)))?).ok()?;
     let prefix = encode_value(&(KeyKind::Entry, client_key, owner.session_id));
-    let (mut record, mut byte_count) = (RecordCopy { entries: Vec::new(), is_complete: true }, 0);
+    let (mut record, mut byte_count) =
+        (RecordCopy { entries: Vec::new(), is_complete: true, connection_time: 0 }, 0);
     // The filters come first, and the entries that qualify them must not be cut off.
     for (key, entry) in Vec::from_iter(state.scan_prefix(&prefix)).into_iter().rev() {
         let entry_key = decode_value(&key[prefix.len()..]).ok()?;
@@ -61,7 +65,10 @@ pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Opti
 impl ReplicaCopy {
     /// Returns `None` if it has no session to resume.
     pub fn into_record(self, server: &MqttServer, client_key: ClientKey) -> Option<RecordCopy> {
-        server.is_session_resumable(client_key, &self.owner).then_some(self.record)
+        let creation_time = server.control.get_genesis().ok()?.creation_time;
+        let connection_time = creation_time + self.owner.epoch.get_swarm_age();
+        let record = RecordCopy { connection_time, ..self.record };
+        server.is_session_resumable(client_key, &self.owner).then_some(record)
     }
 }
 

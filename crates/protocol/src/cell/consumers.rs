@@ -47,6 +47,10 @@ pub(super) fn record_lost_commands(value: &mut Value, token: FencingToken, time:
     value[Section::Metadata].set(&DROPPED_PREFIX, Some(record.into()));
 }
 
+pub(super) fn is_consumer_key(section: Section, key: &[u8]) -> bool {
+    section == Section::Metadata && key.starts_with(&CONSUMER_PREFIX)
+}
+
 impl Transaction<'_> {
     pub(super) fn access_consumer(
         &mut self,

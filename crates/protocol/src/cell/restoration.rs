@@ -19,6 +19,7 @@ use cellswarm_types::{
 
 use super::backup_snapshot::is_snapshot_key;
 use super::calendar::is_floor_key;
+use super::consumers::is_consumer_key;
 use super::event_buffer::{EVENTS, LOGS};
 use super::outbox::{OutboxContent, OutboxEntry};
 use super::sender_compaction::{EvictionClass, list_sender_entries};
@@ -74,8 +75,11 @@ impl Transaction<'_> {
             })?;
         for section in Section::ALL {
             for (key, entry) in imported[section].iter() {
-                // The calendar epochs of another swarm are unrelated to this one's.
-                if !is_snapshot_key(section, key) && !is_floor_key(section, key) {
+                // The epochs of another swarm's calendar and connections are unrelated to this one's.
+                if !is_snapshot_key(section, key)
+                    && !is_floor_key(section, key)
+                    && !is_consumer_key(section, key)
+                {
                     self.set(section, key, Some(Bytes::copy_from_slice(entry)));
                 }
             }
