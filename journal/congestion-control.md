@@ -82,7 +82,9 @@ One run each, on a machine that other work kept busy. The figures for 0.5.0 are 
 
 On 300 boards at 240,000 messages/s, one run of the first version cost the same 213 µs per message as 0.5.0. But 21% were late
 instead of 7%, at twice the steal time, and the slowest waited for admission. Any shared delay of 100 ms then shrank the
-window, which a stalled tunnel between VMs can cause. Now only paths with a limited rate do. That run was not repeated.
+window, which a stalled tunnel between VMs can cause. With only paths of a limited rate counting, 11.5% were late against 6.9%, at 8 and 6% steal
+time, and a message cost 210 µs against 203. That build also had a new store. Since then those paths must also have a backlog of 40 ms, and a mere
+delay no longer keeps a request in the window. Neither change has run on 300 boards.
 
 ## Wrong guesses
 
@@ -148,7 +150,7 @@ No late request was traced there. The bound on timeouts and the narrower rule fo
 | `three-way-partition` | 1.17; 3.06; 3.77 s | 1.81; 3.95; 7.37 s |
 | `blackout` | 1.44; 3.70; 5.71 s | 1.39; 4.39; 6.47 s |
 
-With the bound on timeouts and the narrower rule, the partition gave 1.59; 2.91; 4.17 s at 10% steal time. The blackout was not repeated.
+With the bound on timeouts and the narrower rule, the partition gave 1.59; 2.91; 4.17 s at 10% steal time, and with the next fix 1.09; 2.51; 3.72 s. The blackout was not repeated.
 
 A simulated three-way partition of 56 nodes, with 10 ms of jitter and no uplink, then showed another cause. The first report after the heal
 counted the outage's losses, so any queue of 2 ms limited the path to the rate that it had during the outage.

@@ -10,9 +10,9 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use cellswarm_types::flow_control::{
-    FAILED_PROBE_INTERVAL, FAILURE_TIMEOUT, HEALTH_CHECK_INTERVAL, LOSS_DELAY, LOSS_LIFETIME,
-    MAX_BACKOFF_STEPS, MAX_FAILURE_TIMEOUT, MAX_PATH_DELAY, MAX_PING_ROUND_TRIP, MAX_PROBE_PAUSE,
-    MAX_RECOVERY_TIME, MAX_RECOVERY_TIME_PER_PEER, MAX_UNREACHABLE_PROBE_INTERVAL,
+    FAILED_PROBE_INTERVAL, FAILURE_TIMEOUT, HEALTH_CHECK_INTERVAL, LONG_QUEUE_DELAY, LOSS_DELAY,
+    LOSS_LIFETIME, MAX_BACKOFF_STEPS, MAX_FAILURE_TIMEOUT, MAX_PATH_DELAY, MAX_PING_ROUND_TRIP,
+    MAX_PROBE_PAUSE, MAX_RECOVERY_TIME, MAX_RECOVERY_TIME_PER_PEER, MAX_UNREACHABLE_PROBE_INTERVAL,
     MIN_DELAYED_PATHS, PAUSE_PER_ANSWER_DELAY, PEER_OBSERVATION_LIFETIME, PROBE_INTERVAL,
     RECOVERY_PROBE_DURATION, RECOVERY_TIME_OF_ALL_PEERS, ROUND_TRIP_PER_BACKOFF_STEP,
     ROUND_TRIPS_PER_FAILURE, SUSPICION_TIMEOUT, UNREACHABLE_PROBE_INTERVAL_PER_PEER,
@@ -43,7 +43,7 @@ pub(crate) struct PeerMonitor {
     path_delays: FxHashMap<ReplicaId, PathDelay>,
     /// What several of those paths add to a round trip.
     shared_delay: Duration,
-    /// True if several of them are overloaded.
+    /// True if messages wait long for several of them.
     has_shared_backlog: bool,
     median_round_trip: Duration,
     backoff_steps: u32,
@@ -137,7 +137,7 @@ impl PeerMonitor {
         self.path_delays.clear();
         self.path_delays.extend(delays);
         let peers = self.path_delays.keys().filter(|&&peer| !is_degraded(peer));
-        let has_backlog = |peer: &&ReplicaId| !self.path_delays[*peer].backlog.is_zero();
+        let has_backlog = |peer: &&ReplicaId| self.path_delays[*peer].backlog >= LONG_QUEUE_DELAY;
         self.has_shared_backlog = peers.clone().filter(has_backlog).count() >= MIN_DELAYED_PATHS;
         let mut delays = Vec::from_iter(peers.map(|&peer| Reverse(self.get_path_delay(peer))));
         delays.sort_unstable();

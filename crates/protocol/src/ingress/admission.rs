@@ -143,7 +143,7 @@ impl Admission {
     /// Takes the request with `permit` out of the window if it is too old.
     pub fn expire_permit(&mut self, context: &Context, permit: &mut Permit) {
         if context.now - permit.released_at
-            >= MAX_WINDOW_AGE + 4 * context.node.peers.get_shared_delay()
+            >= MAX_WINDOW_AGE + 4 * context.node.peers.get_overload_delay()
         {
             self.window.in_flight_cost -= std::mem::take(&mut permit.window_cost);
         }
