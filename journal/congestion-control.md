@@ -172,6 +172,9 @@ The lower threshold now applies only after a loss. On 28 simulated nodes without
 
 ## What remains
 
+- At 240,000 messages/s on 300 boards, three builds with pacing had 21, 11.5 and 24% late, and 0.5.0 had 6.8 and 6.9%. Their steal time was
+  8 to 11% against 5 to 6%, and they had other changes, so the cause is open. First compare one commit with and without `Path::update_pacers`.
+  Ending the wait for fuller packets as soon as a queue has gone gained only 4 ms at the p50, and failed the test with a queue of 1 s.
 - A link that drops without a queue, such as a policer, looks like random loss.
 - A sustained load of four times the uplink's capacity had a goodput of twice that capacity, but over 1% of its calls timed out
   instead of being refused. A message that waits 1 s for its path is dropped.
