@@ -67,6 +67,8 @@ pub(super) struct Candidate {
     highest_round: u64,
     /// The highest value among the promises, and a member that holds it.
     highest_value: Option<(ValueId, ReplicaId)>,
+    /// The same among the promises of degraded members that do not count yet.
+    deferred_value: Option<(ValueId, ReplicaId)>,
     /// Set once a restarted acceptor has promised.
     grace_ends_at: Option<Timestamp>,
 }
@@ -107,17 +109,20 @@ impl Candidate {
             (
                 Phase::Preparing(ballot),
                 RegisterMessage::Promise { round, accepted, is_restored },
-            ) if round == ballot.round
-                && !self.votes.contains(rank)
-                && !self.can_ignore_promise(context, member, accepted) =>
-            {
+            ) if round == ballot.round && !self.votes.contains(rank) => {
+                if self.can_defer_promise(context, member, accepted) {
+                    self.deferred_value = self.deferred_value.max(Some((accepted, member)));
+                    return;
+                }
                 self.progress_at = context.now;
                 self.votes.insert(rank);
-                if self.highest_value.is_none_or(|(highest, _)| is_preferred(accepted, highest)) {
-                    self.highest_value = Some((accepted, member));
-                }
+                self.record_value(accepted, member);
                 if is_restored {
                     self.grace_ends_at = Some(context.now + RESTART_GRACE);
+                    // The restarted acceptor may have lost the value that a degraded member holds.
+                    if let Some((value, holder)) = self.deferred_value.take() {
+                        self.record_value(value, holder);
+                    }
                 }
                 if member == ballot.proposer {
                     self.retry_at = context.now;
@@ -134,6 +139,12 @@ impl Candidate {
                 );
             }
             _ => {}
+        }
+    }
+
+    fn record_value(&mut self, value: ValueId, holder: ReplicaId) {
+        if self.highest_value.is_none_or(|(highest, _)| is_preferred(value, highest)) {
+            self.highest_value = Some((value, holder));
         }
     }
 
@@ -176,8 +187,8 @@ impl Candidate {
     }
 
     /// True if the promise of `member` would make it the source of a fetch, which the healthy
-    /// members may yet avoid. Any majority is safe, and the next `Prepare` repeats the promise.
-    fn can_ignore_promise(&self, context: &Context, member: ReplicaId, accepted: ValueId) -> bool {
+    /// members may yet avoid. The next `Prepare` repeats the promise.
+    fn can_defer_promise(&self, context: &Context, member: ReplicaId, accepted: ValueId) -> bool {
         context.is_degraded(member)
             && self.highest_value.is_some_and(|(highest, _)| accepted > highest)
             && self.grace_ends_at.is_none()
@@ -230,6 +241,7 @@ impl Replica {
             votes: VoteSet::default(),
             highest_round: self.election.highest_round,
             highest_value: None,
+            deferred_value: None,
             grace_ends_at: None,
         });
         if self.owns_first_round(context) {

@@ -194,3 +194,36 @@ fn timer_of_a_second_failed_host_is_not_delayed_by_a_large_replica_table() {
     }
     assert_eq!(cluster.sum_statistic(|statistics| statistics.timer_firings_total), 1);
 }
+
+/// Of the holders of "b", node 0 has failed and node 2 has lost it without a trace. The only
+/// promise of node 1 arrives before that of node 2.
+#[test]
+fn promise_of_a_degraded_member_counts_beside_that_of_a_restarted_one() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.run_for(100);
+    let synced_count = cluster.nodes[2].environment.synced_count;
+    cluster.isolate_nodes(&[0, 1, 2]);
+    assert_eq!(cluster.call(0, "append", "b").as_deref(), Ok("ab"));
+    cluster.nodes[0].is_running = false;
+    cluster.nodes[2].environment.synced_count = synced_count;
+    cluster.restart_node(2);
+    cluster.set_status(1, PeerStatus::Degraded);
+    let mut has_promised = false;
+    cluster.set_filter(move |from, to, message| match message {
+        Message::Register { body: RegisterMessage::PreVote { .. }, .. } if from != 3 => {
+            Action::Drop
+        }
+        Message::Register { body: RegisterMessage::Promise { .. }, .. } if from != to => {
+            match (from, has_promised) {
+                (1, true) => Action::Drop,
+                (2 | 4, false) => Action::Delay,
+                _ => {
+                    has_promised = true;
+                    Action::Deliver
+                }
+            }
+        }
+        _ => Action::Deliver,
+    });
+    assert_eq!(cluster.call(3, "get", "").as_deref(), Ok("ab"));
+}
