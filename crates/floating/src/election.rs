@@ -21,7 +21,7 @@ use rand::seq::IndexedRandom;
 
 use crate::probe::{PeerRole, PeerState};
 use crate::quorum::QuorumState;
-use crate::ranking::list_predecessors;
+use crate::ranking::{is_degraded, list_predecessors};
 use crate::timing::*;
 use crate::{Candidate, Connection, ConnectionRegistry, Probe, ProbeReply, QuorumCheck, Subnet};
 
@@ -173,8 +173,9 @@ impl Election {
             self.quorum.peer_loss_time = Some(now);
         }
         let get_replica = |candidate: &Candidate| candidate.replica;
+        let get_rank_key = |candidate: &Candidate| (candidate.replica, candidate.is_degraded);
         if pool != self.pool
-            || !candidates.iter().map(get_replica).eq(self.candidates.iter().map(get_replica))
+            || !candidates.iter().map(get_rank_key).eq(self.candidates.iter().map(get_rank_key))
         {
             for &address in &pool {
                 self.addresses.entry(address).or_default();
@@ -393,12 +394,17 @@ impl Election {
             }
             available_peers.push(candidate);
             let (holder, standbys) = (available_peers[0], &available_peers[1..]);
-            if state.renewal_time.is_none()
-                && standbys.len() >= MIN_STANDBY_COUNT
+            if standbys.len() >= MIN_STANDBY_COUNT
                 && standbys.iter().any(|standby| !standby.shares_domain(holder))
             {
-                interval = PROBE_INTERVAL_PER_RANK * state.predecessors.len() as u32;
-                break;
+                if state.renewal_time.is_none() {
+                    interval = PROBE_INTERVAL_PER_RANK * state.predecessors.len() as u32;
+                    break;
+                }
+                // All healthy nodes precede a degraded holder, whose link may not carry that many probes.
+                if is_degraded(&self.candidates, &self.local_name) {
+                    break;
+                }
             }
         }
         for peer in probed_peers {

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use cellswarm_types::ReplicaId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A member of the swarm that is in placement, whether alive or not.
+/// A member of the swarm that is in placement or degraded, whether alive or not.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     pub replica: ReplicaId,
@@ -14,6 +14,8 @@ pub struct Candidate {
     pub rack: Option<String>,
     /// The gossiped liveness. A recent reply to a probe overrides it.
     pub is_alive: bool,
+    /// A degraded node ranks below all others, so it holds only the addresses that they cannot.
+    pub is_degraded: bool,
 }
 
 impl Candidate {
@@ -23,15 +25,21 @@ impl Candidate {
     }
 }
 
+pub(crate) fn is_degraded(candidates: &[Candidate], name: &str) -> bool {
+    candidates.iter().any(|candidate| candidate.is_degraded && candidate.name == name)
+}
+
 /// Returns the indexes of the `candidates` that precede `local_name` for `address`, best first.
 pub(crate) fn list_predecessors(
     candidates: &[Candidate],
     local_name: &str,
     address: Ipv4Addr,
 ) -> Box<[u16]> {
-    let compute_score = |name: &str| xxh3_64_with_seed(name.as_bytes(), address.to_bits().into());
-    let local_score = compute_score(local_name);
-    let scores = candidates.iter().map(|candidate| compute_score(&candidate.name));
+    let compute_score = |name: &str, is_degraded: bool| {
+        (!is_degraded, xxh3_64_with_seed(name.as_bytes(), address.to_bits().into()))
+    };
+    let local_score = compute_score(local_name, is_degraded(candidates, local_name));
+    let scores = candidates.iter().map(|peer| compute_score(&peer.name, peer.is_degraded));
     let mut ranking: Vec<_> =
         scores.zip(0..=u16::MAX).filter(|&(score, _)| score > local_score).collect();
     ranking.sort_unstable();

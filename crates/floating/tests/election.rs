@@ -24,6 +24,7 @@ struct Node {
     /// The due time of each timeout, with its peer, or `None` for a quorum check.
     timeouts: Vec<(Instant, Option<ReplicaId>)>,
     cut_off_count: usize,
+    probe_count: usize,
 }
 
 impl Node {
@@ -32,7 +33,14 @@ impl Node {
         let mut election = Election::new(now, name, connections.clone(), index as u64);
         election.set_configuration(now, pool.into(), candidates.into());
         election.set_subnets(vec![SUBNET]);
-        Self { election, connections, side: Some(0), timeouts: Vec::new(), cut_off_count: 0 }
+        Self {
+            election,
+            connections,
+            side: Some(0),
+            timeouts: Vec::new(),
+            cut_off_count: 0,
+            probe_count: 0,
+        }
     }
 }
 
@@ -42,7 +50,6 @@ struct Site {
     candidates: Vec<Candidate>,
     pool: Vec<Ipv4Addr>,
     tickled_ports: Vec<u16>,
-    probe_count: usize,
 }
 
 impl Site {
@@ -55,12 +62,12 @@ impl Site {
             power: Some((index % STRIP_COUNT).to_string()),
             rack: None,
             is_alive: true,
+            is_degraded: false,
         };
         let candidates: Vec<_> = (0..NODE_COUNT).map(create_candidate).collect();
         let nodes =
             (0..NODE_COUNT).map(|index| Node::new(now, index, &pool, &candidates)).collect();
-        let mut site =
-            Self { now, nodes, candidates, pool, tickled_ports: Vec::new(), probe_count: 0 };
+        let mut site = Self { now, nodes, candidates, pool, tickled_ports: Vec::new() };
         site.run_for(HOLD_DOWN_DURATION + Duration::from_secs(1));
         site
     }
@@ -90,7 +97,7 @@ impl Site {
         node.cut_off_count += usize::from(output.is_cut_off);
         self.tickled_ports
             .extend(output.changes.tickled.iter().map(|connection| connection.client.port()));
-        self.probe_count += output.probes.len();
+        node.probe_count += output.probes.len();
         for (peer, probe) in output.probes {
             let callee = &mut self.nodes[peer.0 as usize];
             if callee.side == side {
@@ -125,6 +132,17 @@ impl Site {
             holders.push(indexes[0]);
         }
         holders
+    }
+
+    fn count_probes(&self) -> usize {
+        self.nodes.iter().map(|node| node.probe_count).sum()
+    }
+
+    fn set_degraded(&mut self, index: usize, is_degraded: bool) {
+        self.candidates[index].is_degraded = is_degraded;
+        for node in &mut self.nodes {
+            node.election.set_configuration(self.now, self.pool.clone(), self.candidates.clone());
+        }
     }
 
     fn set_strip_side(&mut self, strip: usize, side: Option<usize>) {
@@ -208,6 +226,59 @@ fn the_only_capable_node_holds_every_address() {
 }
 
 #[test]
+fn a_degraded_node_hands_its_addresses_over_until_it_recovers() {
+    let mut site = Site::start();
+    let original = site.expect_single_holders();
+    let (holder, client) = (original[0], ([198, 18, 0, 9], 7).into());
+    let server = (site.pool[0], 1883).into();
+    let _socket = site.nodes[holder].connections.track_socket(-1, server, client);
+    site.run_for(Duration::from_secs(1));
+    site.set_degraded(holder, true);
+    site.run_for(HANDOVER_TIMEOUT);
+    for (&before, after) in original.iter().zip(site.expect_single_holders()) {
+        assert_eq!(before != after, before == holder);
+    }
+    assert!(site.tickled_ports.contains(&7));
+    site.set_degraded(holder, false);
+    site.run_for(HANDOVER_TIMEOUT);
+    assert_eq!(site.expect_single_holders(), original);
+}
+
+#[test]
+fn a_degraded_holder_keeps_its_address_with_few_probes_until_a_standby_has_the_verdict() {
+    let mut site = Site::start();
+    let original = site.expect_single_holders();
+    let node = &mut site.nodes[original[0]];
+    site.candidates[original[0]].is_degraded = true;
+    node.election.set_configuration(site.now, site.pool[..1].into(), site.candidates.clone());
+    node.probe_count = 0;
+    site.run_for(Duration::from_secs(2));
+    site.pool.truncate(1);
+    assert_eq!(site.expect_single_holders(), original[..1]);
+    let probe_count = site.nodes[original[0]].probe_count;
+    assert!(probe_count < NODE_COUNT, "{probe_count} probes");
+}
+
+#[test]
+fn a_degraded_node_holds_the_addresses_that_no_healthy_node_can() {
+    let mut site = Site::start();
+    site.nodes[2..].iter_mut().for_each(|node| node.election.set_subnets(Vec::new()));
+    site.run_for(Duration::from_secs(130));
+    let original = site.expect_single_holders();
+    site.set_degraded(0, true);
+    site.run_for(HANDOVER_TIMEOUT);
+    assert_eq!(site.expect_single_holders(), vec![1; site.pool.len()]);
+    site.set_degraded(1, true);
+    site.run_for(2 * HANDOVER_TIMEOUT);
+    assert_eq!(site.expect_single_holders(), original);
+    site.set_degraded(1, false);
+    site.run_for(HANDOVER_TIMEOUT);
+    site.nodes[1].side = None;
+    site.run_for(HANDOVER_TIMEOUT);
+    assert_eq!(site.expect_single_holders(), vec![0; site.pool.len()]);
+}
+
+#[test]
 fn tickles_every_open_connection_and_few_closed_ones() {
     let mut site = Site::start();
     let (address, holder) = (site.pool[0], site.expect_single_holders()[0]);
@@ -280,7 +351,8 @@ fn tickles_the_connections_of_a_holder_that_restarts_while_no_majority_exists() 
 #[test]
 fn an_address_costs_under_twenty_probes_a_second() {
     let mut site = Site::start();
-    site.probe_count = 0;
+    let initial_count = site.count_probes();
     site.run_for(Duration::from_secs(10));
-    assert!(site.probe_count < 10 * 20 * site.pool.len(), "{} probes", site.probe_count);
+    let probe_count = site.count_probes() - initial_count;
+    assert!(probe_count < 10 * 20 * site.pool.len(), "{probe_count} probes");
 }

@@ -33,6 +33,7 @@ fn convert_member(member: &Member) -> Candidate {
         power: placed.power,
         rack: placed.rack,
         is_alive: member.is_alive(),
+        is_degraded: matches!(member.mode, Mode::Degraded { .. }),
     }
 }
 
@@ -81,8 +82,10 @@ impl Control {
             if is_configuration_changed {
                 let pool = self.get_catalog().list_floating_addresses();
                 let members = self.get_members();
-                let candidates =
-                    members.iter().filter(|member| member.is_in_placement()).map(convert_member);
+                let candidates = members
+                    .iter()
+                    .filter(|member| member.is_in_placement() || member.get_degradation().is_some())
+                    .map(convert_member);
                 service.election.lock().set_configuration(
                     Instant::now(),
                     pool,
@@ -103,7 +106,8 @@ impl Control {
 
     /// A node that is draining hands its addresses over, as it does its cells.
     fn is_active_member(&self) -> bool {
-        self.find_local_member().is_some_and(|member| member.mode == Mode::Active)
+        self.find_local_member()
+            .is_some_and(|member| matches!(member.mode, Mode::Active | Mode::Degraded { .. }))
     }
 
     pub(super) fn find_local_member(&self) -> Option<Member> {
