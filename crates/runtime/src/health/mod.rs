@@ -6,8 +6,8 @@
 //!
 //! # Invariant
 //!
-//! A verdict needs the reports of peers that are faster, and fewer than half of the members have
-//! one. So if all boards are slow, or the network is full, none is degraded.
+//! A verdict needs the reports of peers that are faster. So if all boards are slow, or the network
+//! is full, none is degraded.
 
 mod history;
 mod prober;

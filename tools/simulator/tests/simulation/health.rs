@@ -368,6 +368,59 @@ mod black_hole {
     }
 }
 
+#[test]
+fn degraded_host_loses_a_hot_cell() {
+    use Degradation::*;
+    for degradation in [ShortPauses, SlowLink, LateLink, LossyLink] {
+        let mut parameters = create_parameters(7);
+        parameters.cpu_costs.handler_run = Duration::from_micros(100);
+        let mut site = Site::new(parameters, 1, 600);
+        let host = site.simulation.list_members(&site.cells[0])[0];
+        site.degrade_node(host, degradation);
+        site.run_load(ONSET_DURATION);
+        assert_eq!(site.count_hosted_cells(host), 0, "{degradation:?}");
+        let interval = site.run_load(3 * SECOND);
+        site.assert_load_held(&interval);
+        site.finish_run(&[host]);
+    }
+}
+
+/// Returns the durations of the calls in the 10 s after the onset of a link delay at `nodes`.
+fn measure_calls_after_link_delay(nodes: &[NodeIndex], delay: Range<Duration>) -> Vec<Duration> {
+    let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);
+    site.ingresses.retain(|&node| node != 2);
+    for &node in nodes {
+        let fault = LinkFault { delay: delay.clone(), ..LinkFault::default() };
+        site.simulation.set_link_fault(node, fault);
+    }
+    site.run_load(ONSET_DURATION);
+    let interval = site.run_load(10 * SECOND);
+    site.run_load(5 * SECOND);
+    let attempts = list_attempts(&site.simulation, &interval);
+    let durations = attempts.iter().map(|attempt| attempt.end_time - attempt.start_time).collect();
+    site.simulation.verify_run();
+    durations
+}
+
+#[test]
+#[should_panic(expected = "known issue: a call took")]
+fn known_issue_extreme_degradation_delays_calls_for_over_5_s() {
+    let durations = measure_calls_after_link_delay(&[2], SECOND..to_duration(1500));
+    let worst = durations.into_iter().max().unwrap();
+    assert!(worst < SECOND, "known issue: a call took {worst:?}");
+}
+
+/// Each round trip grows by 80 ms. A call needs two of them.
+#[test]
+#[should_panic(expected = "known issue: late calls")]
+fn known_issue_longer_route_counts_as_congestion() {
+    let nodes = Vec::from_iter(0..7);
+    let durations = measure_calls_after_link_delay(&nodes, to_duration(20)..to_duration(21));
+    let late_count = durations.iter().filter(|&&duration| duration > MAX_P99_LATENCY).count();
+    let call_count = durations.len();
+    assert!(late_count < call_count / 10, "known issue: late calls: {late_count} of {call_count}");
+}
+
 fn check_slow_disks(node_count: usize, slow_count: usize, sync_ms: u64) {
     let mut site = Site::with_uniform_load(create_parameters(node_count), USUAL_RATE);
     let activation_count = site.count_activations();
