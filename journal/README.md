@@ -92,6 +92,8 @@ today's.
 - [Many cells](many-cells.md): 2,000 cells and 400 messages/s per board.
 - [Batch encoding](batch-encoding.md): fewer bytes per write on a full link.
 - [Build options](build-options.md): link-time optimization and another allocator.
+- [Profile-guided optimization](profile-guided-optimization.md): builds that were slower than a plain one, and training under qemu.
+- [The path of a publish](publish-path.md): why a direct path gains little, and what an idle board costs.
 - [Release timings](release-timings.md): 0.4.0 against 0.3.0 and the baseline.
 - [Large runs](large-runs.md): 0.4.0 on 300 and 1,000 boards.
 - [Peer comparison](peer-comparison.md): the method of comparing with etcd and NATS.

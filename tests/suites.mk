@@ -19,7 +19,7 @@ PYTEST := PYTHONPATH=tests pytest --quiet --tb=short -p no:cacheprovider
 CARGO_TEST := cargo test --workspace --no-fail-fast
 # Every Rust test target that is not named here is a part of `libraries`.
 CLUSTER_TESTS := faults http_api commands installation
-LIBRARY_TESTS = $(filter-out $(CLUSTER_TESTS) floods,$(shell cargo metadata --no-deps --format-version 1 | \
+LIBRARY_TESTS := $(filter-out $(CLUSTER_TESTS) floods,$(shell cargo metadata --no-deps --format-version 1 | \
   jq --raw-output '.packages[].targets[] | select(.kind == ["test"]) | .name'))
 
 compiler-stage: build lint-rust lint-fuzz lint-python lint-javascript libraries previous-releases \
