@@ -14,7 +14,9 @@ function appendEntry(cell, ...entry) {
 
 function sendMessage(cell, distance, hopCount) {
   const destination = `ledger/${(Number(cell.instanceName) + distance) % CELL_COUNT}`;
-  const mode = ["failing", "expiring"][(cell.state.get("length") ?? 0) % 7] ?? "plain";
+  const sendCount = cell.state.get("sendCount") ?? 0;
+  cell.state.put("sendCount", sendCount + 1);
+  const mode = ["failing", "expiring"][sendCount % 7] ?? "plain";
   const id = appendEntry(cell, "send", destination, mode);
   const options = { onReply: "handleReply", onError: "handleError" };
   if (mode === "expiring") options.expiresInMs = 1500;
