@@ -120,6 +120,11 @@ impl<'a> Operation<'a> {
         Self::Update { update, delta }
     }
 
+    /// True for an accepted value of a deleted cell.
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::Update { update: RecordUpdate::Accept { status, .. }, .. } if status.is_deleted())
+    }
+
     /// Applies the operation to a cell's header, and ignores its value or delta.
     pub fn apply_to_header(self, stored: &mut Option<StoredCell>) {
         match (self, &mut *stored) {

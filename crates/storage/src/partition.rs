@@ -31,6 +31,8 @@ impl PartitionId {
 pub(crate) struct Partition {
     pub cell_count: u32,
     pub base_bytes: u64,
+    /// The part of `base_bytes` whose cells have been deleted since this start.
+    pub deleted_bytes: u64,
     /// Oldest first.
     pub chunks: Vec<Extent>,
     /// The oldest checkpoint file that holds one of its bases or chunks.

@@ -12,7 +12,7 @@ use crate::cell_state::CellState;
 use crate::data_file::{EntryKind, FileNumber};
 use crate::headers::HeaderBlock;
 use crate::memtable::Memtable;
-use crate::operation::{Operation, encode_bytes, encode_cell};
+use crate::operation::{Operation, decode_operations, encode_bytes, encode_cell};
 use crate::partition::PartitionId;
 
 pub(crate) struct Checkpoint {
@@ -24,6 +24,8 @@ pub(crate) struct Checkpoint {
     /// The number of `updated_cells` that are written.
     written_count: usize,
     removed_cells: Vec<CellId>,
+    /// The `updated_cells` whose last operation leaves them deleted.
+    deleted_cells: Vec<CellId>,
     header_blocks: Vec<HeaderBlock>,
 }
 
@@ -35,6 +37,7 @@ impl Checkpoint {
             updated_cells: Vec::new(),
             written_count: 0,
             removed_cells: Vec::new(),
+            deleted_cells: Vec::new(),
             header_blocks: Vec::new(),
         }
     }
@@ -81,7 +84,11 @@ impl Checkpoint {
         } else {
             Some(context.output.write_base(context.allocator, cell, base)?)
         };
-        self.updated_cells.extend(partition.filter(|_| !updates.is_empty()).map(|id| (id, cell)));
+        if let Some(id) = partition.filter(|_| !updates.is_empty()) {
+            self.updated_cells.push((id, cell));
+            let last = self.memtable.list_operations(cell).take(1).flat_map(decode_operations);
+            self.deleted_cells.extend(last.filter(Operation::is_deletion).map(|_| cell));
+        }
         Ok((base.len() + updates.len() / 4) as u64)
     }
 
@@ -109,6 +116,11 @@ impl Checkpoint {
         for &(_, cell) in &self.updated_cells {
             catalog.index.get_mut(cell).expect("an updated cell has a base").last_chunk_file =
                 number;
+        }
+        for entry in self.deleted_cells.iter().filter_map(|&cell| catalog.index.get(cell)) {
+            if let Some(partition) = catalog.partitions.get_mut(&entry.partition) {
+                partition.deleted_bytes += u64::from(entry.base.length);
+            }
         }
     }
 }

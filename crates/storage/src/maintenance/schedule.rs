@@ -64,7 +64,11 @@ impl<'a> FoldSchedule<'a> {
             self.checkpoint_files.len()
                 - self.checkpoint_files.partition_point(|&file| file < oldest)
         });
-        (partition.count_chunk_bytes() as f64 / max_chunk_bytes).max(age as f64 / max_age)
+        // A deletion is a short delta. A mass deletion must not make every partition overdue.
+        let deletion_pressure = (2.0 * partition.deleted_bytes as f64 / base_bytes as f64).min(1.0);
+        (partition.count_chunk_bytes() as f64 / max_chunk_bytes)
+            .max(age as f64 / max_age)
+            .max(deletion_pressure)
     }
 
     /// Returns the partition whose fold is most urgent, with its pressure, if any is due.

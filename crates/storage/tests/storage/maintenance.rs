@@ -342,6 +342,47 @@ fn known_issue_retired_files_exceed_the_documented_reserve() {
     assert!(fraction <= 1.0, "known issue: retired files exceed the reserve {fraction} times");
 }
 
+/// Creates cells of 16 KiB, and soon empties each one with `status`. Returns the peak disk use as a
+/// fraction of the documented reserve.
+fn measure_reserve_use_of_emptied_cells(status: ValueStatus) -> f64 {
+    const LIVE_CELL_COUNT: u32 = 40;
+    let (disk, options) = (Arc::new(MemoryFileSystem::default()), Board::create_options(1));
+    let (mut store, _) = Store::open(disk.clone(), options.clone()).unwrap();
+    let (mut value, mut builder) = (Value::default(), DeltaBuilder::default());
+    value[Section::State].set(b"large", Some(vec![7; 16 << 10].into()));
+    let encoded = value.encode();
+    builder.set(&mut value, Section::State, b"large", None);
+    let delta = builder.take_delta(&value);
+    let deletion = RecordUpdate::Accept { ballot: None, version: 1, status, delta };
+    let mut peak_bytes = 0;
+    for index in 0..2000 {
+        let header = Box::new(create_header(index));
+        store.append_record(&LogRecord::Replace { header, value: encoded.clone() });
+        if let Some(oldest_index) = index.checked_sub(LIVE_CELL_COUNT) {
+            let cell = create_header(oldest_index).name.id();
+            store.append_record(&LogRecord::Update { cell, update: deletion.clone() });
+        }
+        store.sync_log().unwrap();
+        finish_maintenance(&mut store).unwrap();
+        peak_bytes = disk.get_used_bytes().max(peak_bytes);
+    }
+    let value_bytes = u64::from(LIVE_CELL_COUNT) * encoded.len() as u64;
+    peak_bytes as f64 / (5 * value_bytes + 32 * options.log_bytes) as f64
+}
+
+#[test]
+fn deleted_cells_fit_into_the_documented_reserve() {
+    let fraction = measure_reserve_use_of_emptied_cells(ValueStatus::Deleted);
+    assert!(fraction <= 0.5, "the peak was {fraction} of the reserve");
+}
+
+#[test]
+#[should_panic(expected = "known issue: removed keys exceed the reserve")]
+fn known_issue_removed_keys_exceed_the_documented_reserve() {
+    let fraction = measure_reserve_use_of_emptied_cells(ValueStatus::Idle);
+    assert!(fraction <= 1.0, "known issue: removed keys exceed the reserve {fraction} times");
+}
+
 #[test]
 fn bad_delta_affects_only_its_own_cell() {
     let (mut diverged_value, mut builder) = (Value::default(), DeltaBuilder::default());
