@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 
 use crate::context::Context;
 use crate::packing::PackedSweep;
-use crate::replica::MaintenanceBudget;
+use crate::replica::{MaintenanceBudget, Replica};
 use crate::replica_table::ReplicaTable;
 use crate::subscription::Subscriptions;
 use crate::takeover::Takeovers;
@@ -147,6 +147,14 @@ impl Maintenance {
         let mut finding_count = 0;
         for _ in 0..visit_count {
             let Some(cell) = self.unvisited.pop_if(|_| budget.action_count > 0) else { break };
+            // In a pass that outlasts the interval of host checks, each visit would start one, and a
+            // candidate cannot be packed.
+            if replicas.get(cell).is_some_and(Replica::awaits_repeated_host_check)
+                && replicas.try_pack_replica(context, cell)
+            {
+                finding_count += 1;
+                continue;
+            }
             let mut may_become_dormant = false;
             replicas.update(context, cell, |replica, context| {
                 if replica.needs_takeover(context) {

@@ -262,6 +262,12 @@ impl Replica {
         matches!(self.role, Role::Follower) && self.maintenance.check_needed_since.is_some()
     }
 
+    /// True if this follower has found its host since it woke, and its next visit may check it again.
+    pub fn awaits_repeated_host_check(&self) -> bool {
+        let MaintenanceState { host_seen_at, last_used_at, .. } = self.maintenance;
+        self.awaits_host_check() && host_seen_at > Some(last_used_at)
+    }
+
     pub fn is_on_target(&self) -> bool {
         self.maintenance.is_on_target
     }

@@ -38,9 +38,18 @@ fn count_hosted_cells(cluster: &ScriptedCluster, index: usize) -> u64 {
 }
 
 fn create_cells(cluster: &mut ScriptedCluster, cell_count: usize) {
+    create_cells_with_call(cluster, cell_count, "append", b"a");
+}
+
+fn create_cells_with_call(
+    cluster: &mut ScriptedCluster,
+    cell_count: usize,
+    method: &str,
+    payload: &[u8],
+) {
     for first_index in (0..cell_count).step_by(25) {
         let calls = (first_index..first_index + 25)
-            .map(|index| create_call(&format!("sensor/rack-{index:06}"), "append", "a"));
+            .map(|index| create_call(&format!("sensor/rack-{index:06}"), method, payload));
         for handle in Vec::from_iter(calls.map(|call| cluster.submit_request(9, call))) {
             cluster.wait_for_result(handle).unwrap();
         }
@@ -115,6 +124,25 @@ fn timer_fires_after_a_restart_of_all_nodes() {
     (0..NODE_COUNT).for_each(|index| cluster.restart_node(index));
     cluster.run_for(5000);
     assert_eq!(cluster.get_record(3).unwrap().1[Section::State].get(b"text"), Some(&b"ab!"[..]));
+}
+
+#[test]
+fn restarted_follower_packs_more_cells_with_timers_than_it_can_check_in_one_interval() {
+    const CELL_COUNT: usize = 4000;
+    let mut cluster = create_packing_cluster();
+    let schedule = TimerSchedule::Delay { delay_ms: 86_400_000 };
+    let timer = ("timer", Some(TimerSetting::new("append", "!".into(), schedule)));
+    create_cells_with_call(&mut cluster, CELL_COUNT, "set_timer", &codec::encode(&timer));
+    cluster.restart_node(2);
+    // With a tick every 500 ms, the checks of one pass take over 30 s.
+    for _ in 0..300 {
+        cluster.run_for(20);
+        for node in &mut cluster.nodes {
+            node.environment.now = node.environment.now + std::time::Duration::from_millis(500);
+        }
+    }
+    let packed_count = cluster.nodes[2].protocol.get_statistics().packed_replica_count;
+    assert!(packed_count > CELL_COUNT as u64 / 2, "only {packed_count} replicas are packed");
 }
 
 #[test]
