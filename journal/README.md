@@ -110,6 +110,7 @@ today's.
 - [Test suites](test-suites.md): running them side by side.
 - [Check of sends](sends-check.md): sends, callbacks and expiry, by a model that did not write them.
 - [Check of health and congestion control](health-check.md): degraded boards, pacing and the MTU, by a model that did not write them.
+- [Check of the store](store-check.md): partitions, paging and packing, by a model that did not write them.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
 - [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
 - [Code review](code-review.md): defects found by reading, and every change to an existing test.
