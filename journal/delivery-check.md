@@ -40,7 +40,8 @@ and clean, exact and wildcard filters, and two groups. They drop connections at 
 paused or cut off, a route comes and goes, and a cell is deleted. A variant starts on 0.5.0, and kills all nodes with open exchanges.
 The checker finds lost, repeated and reordered commands and missing values, and its own tests show each.
 
-Before the last two fixes, one of two fault runs and the first upgrade run failed as above.
+Before the last two fixes, one of two fault runs and the first upgrade run failed as above. Afterwards, four fault runs (seeds 2, 6, 7 and 8:
+4,698 events, 87,718 executions, 2,028 connections) and three upgrade runs (seeds 3 to 5) had no violation. Seeds 11 to 13 of `test_random_faults.py` passed.
 
 It matches losses to reports by count, per client and topic, from logs that give only an upper bound. It has no expiries, fallbacks or publishes;
 `tests/mqtt/test_random_faults.py` has those. The load is about 8 events per second, so overload is not covered.
@@ -52,3 +53,8 @@ Each change follows from an accepted behaviour or is stricter. Two assert less t
 - `test_a_cancellation_at_a_minority_is_reported_before_its_value` no longer expects the reports again after their node has failed. `route drops` then lacks
   the loss; the log and the gap flag have it.
 - `test_a_value_that_waits_for_a_command_delays_no_other_cell` no longer covers a wildcard's first command without the record, which now gets a single attempt.
+
+## Open
+
+A connection without its record trusts the newest replica that answers. If that replica has missed an acknowledged UNSUBSCRIBE, the filter returns with
+the commands that later values have passed. This needs two faults in turn. A consumer could store the removal of a filter of one cell, but not that of a wildcard.

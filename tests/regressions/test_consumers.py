@@ -1,7 +1,11 @@
 """The consumers that a cell stores, after their sessions, groups or swarm have changed."""
 
+import itertools
+import select
+
 import pytest
 from dev_cluster import run_dev_cluster
+from known_issues import check_known_issue, known_issue
 from raw_client import (
     PUBLISH,
     PUBREC,
@@ -20,6 +24,7 @@ from test_delivery_faults import (
     find_cell,
     map_concurrently,
     store_session,
+    wait_for_record,
 )
 
 
@@ -234,3 +239,43 @@ def test_a_gateway_gets_its_values_while_its_blocks_wait_for_the_record(swarm, c
         swarm.emit_events(names[0], ("close", "OFF"))
         for client in clients:
             client.receive_payloads_until("OFF")
+
+
+@known_issue("a replica that has missed an UNSUBSCRIBE brings back the commands of its filter")
+def test_known_issue_replica_that_missed_an_unsubscribe(swarm, connect_raw):
+    def remove_filter(client):
+        """Returns False unless the client's record and its node each reach a majority."""
+        client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(dose_filter)))
+        is_readable = bool(select.select([client.socket], [], [], 8)[0])
+        return is_readable and client.receive_packet() == (UNSUBACK, b"\0\1")
+
+    def has_both_majorities(replicas):
+        return all(sum(node in replicas for node in side) == 2 for side in [stale, failed])
+
+    def resume_session(client_id):
+        return connect_raw(client_id).receive_payloads_until("2")
+
+    # One record in seven has no replica but those of these two sides.
+    stale, failed = swarm.nodes[1:4], swarm.nodes[4:]
+    name = swarm.find_recorder(has_both_majorities)
+    dose_filter = f"cells/recorder/{name}/events/dose"
+    client_ids = [f"device-{index}" for index in range(120)]
+    clients = map_concurrently(
+        lambda id: store_session(connect_raw, id, f"valve/{name}", 1), client_ids
+    )
+    map_concurrently(lambda client: client.add_subscription(dose_filter, 1), clients)
+    map_concurrently(wait_for_record, clients)
+    with swarm.isolate_nodes(stale):
+        results = map_concurrently(remove_filter, clients)
+        swarm.select_node(swarm.nodes[0]).emit_events(name, ("dose", 1, ONE_SHOT), ("close", 2))
+        for client in itertools.compress(clients, results):
+            assert client.receive_payloads_until("2") == ["2"]
+        for client in clients:
+            client.close_socket()
+        swarm.kill_nodes(failed)
+    probe_ids = [f"probe-{index}" for index in range(10)]
+    wait_until(lambda: any(map_concurrently(lambda id: remove_filter(connect_raw(id)), probe_ids)))
+    histories = map_concurrently(resume_session, list(itertools.compress(client_ids, results)))
+    assert all(history in [["2"], ["1", "2"]] for history in histories)
+    late_count = histories.count(["1", "2"])
+    check_known_issue(late_count == 0, f"{late_count} sessions got the dose after the stop")
