@@ -458,10 +458,15 @@ def test_runs_a_will_once_in_a_cell_that_has_evicted_its_connection(
     for index in range(route_count):
         options = f"--topic many --cell recorder/{healthy_name} --method emit"
         swarm.run_command(f"route add many-{index} {options}")
-    client = connect_raw("sensor", -1, is_clean=True, will=("dose", "7"))
+    # Two sevenths of their records lose their majority, and so get no disconnection time.
+    clients = [
+        connect_raw(f"sensor-{index}", -1, is_clean=True, will=("dose", "7")) for index in range(12)
+    ]
+    expected = [7] * len(clients)
     swarm.kill_nodes(nodes)
-    client.close_socket()
-    wait_until(lambda: swarm.list_records(healthy_name))
+    for client in clients:
+        client.close_socket()
+    wait_until(lambda: swarm.list_records(healthy_name) == expected)
     # A cell evicts a connection or a session after 8,192 later ones.
     with ThreadPoolExecutor(32) as executor:
         list(executor.map(add_connection, range(8192)))
@@ -471,8 +476,8 @@ def test_runs_a_will_once_in_a_cell_that_has_evicted_its_connection(
     swarm.kill_nodes(swarm.nodes)
     swarm.restart_nodes(swarm.nodes)
     path = f"/v1/cells/recorder/{unavailable_name}/list"
-    wait_until(lambda: swarm.send_request("POST", path) == (200, [7]))
-    assert swarm.list_records(healthy_name) == [7]
+    wait_until(lambda: swarm.send_request("POST", path) == (200, expected))
+    assert swarm.list_records(healthy_name) == expected
 
 
 @known_issue("the side of a partition that has missed a route still calls its own cells")

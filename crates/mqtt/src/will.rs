@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_control::Deadline;
 use cellswarm_types::{
-    CellError, CellId, ClockReading, ErrorCode, MessageId, Operation, Request, SenderId, SenderKind,
+    CellError, CellId, ErrorCode, MessageId, Operation, Request, SenderId, SenderKind, SwarmTime,
 };
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -39,6 +39,9 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// If a will has waited for longer, its record may be returning from an outage, and may lack a
 /// connection that was accepted during it.
 const MAX_UNCHECKED_DELAY: Duration = Duration::from_millis(500);
+
+/// Covers the lead of an epoch, and that of this node's swarm clock over the cell's.
+const CLOCK_MARGIN_MS: u64 = 1000;
 
 const MAX_PARTLY_FINISHED_WILLS: usize = 3584;
 
@@ -88,21 +91,28 @@ impl EndedConnection {
         Err(ErrorCode::Unavailable.with_message("the client may have connected again"))
     }
 
+    /// Returns a time that no earlier run of the will precedes. The record's disconnection time may
+    /// follow one, because a node also runs a will while that record has no majority.
+    fn get_min_run_time(&self, server: &MqttServer) -> Result<SwarmTime, CellError> {
+        let time = match self.end_time {
+            Some(time) => server.get_swarm_time().saturating_sub(time.elapsed().as_millis() as u64),
+            None => server.control.get_genesis()?.creation_time + self.epoch.get_swarm_age(),
+        };
+        Ok(time.saturating_sub(CLOCK_MARGIN_MS))
+    }
+
     /// A cell evicts an idle connection after 10 minutes, so the request also gets the ID of a session.
-    /// Its sender differs from that of the receipts, whose floor it must not raise. That ID has the time
-    /// at which the will became due, so a cell that has evicted the session too refuses a repetition.
+    /// Its sender differs from that of the receipts, whose floor it must not raise. That ID has
+    /// `min_run_time`, so a cell that has evicted the session too refuses a repetition.
     fn build_request(
         &self,
         mut call: ResolvedCall,
         sequence: u64,
-        clock: &ClockReading,
+        (issue_time, min_run_time): (SwarmTime, SwarmTime),
     ) -> Request {
-        let issue_time = clock.swarm_time;
-        let overdue_ms = self.owner.and_then(|owner| owner.get_will_overdue_ms(clock));
-        let due_time = issue_time.saturating_sub(overdue_ms.unwrap_or(0));
         let sender = SenderId(xxh3_64_with_seed(&self.client_key.0, !call.route_hash.by_effect));
         call.request.original_id.get_or_insert(Box::new(MessageId {
-            kind: SenderKind::Session { issued_at_s: convert_to_seconds(due_time) },
+            kind: SenderKind::Session { issued_at_s: convert_to_seconds(min_run_time) },
             retry_window: Some(0),
             ..MessageId::new(sender, self.epoch.get_will_sequences().start)
         }));
@@ -216,12 +226,12 @@ impl Will {
             result = confirmation.await.map(drop);
             (routes, calls) = resolve_will().await?;
         }
-        let (key, clock) =
-            ((connection.client_key, connection.epoch), server.control.node().read_clock());
+        let key = (connection.client_key, connection.epoch);
+        let times = (server.get_swarm_time(), connection.get_min_run_time(server)?);
         let mut requests = BTreeMap::<CellId, Vec<Request>>::new();
         let mut drop_reasons = Vec::new();
         for (call, sequence) in calls.into_iter().zip(connection.epoch.get_will_sequences()) {
-            match call.map(|call| connection.build_request(call, sequence, &clock)) {
+            match call.map(|call| connection.build_request(call, sequence, times)) {
                 Ok(request) => requests.entry(request.cell.id()).or_default().push(request),
                 Err(reason) => drop_reasons.push(reason),
             }

@@ -141,12 +141,6 @@ impl Owner {
         self.get_remaining_time(clock, self.will_delay_seconds?.min(self.expiry_seconds))
     }
 
-    /// Returns a lower bound of the time since the will became due.
-    pub fn get_will_overdue_ms(&self, clock: &ClockReading) -> Option<u64> {
-        let delay_ms = u64::from(self.will_delay_seconds?.min(self.expiry_seconds)) * 1000;
-        clock.get_min_elapsed_ms(self.disconnect_time?).checked_sub(delay_ms)
-    }
-
     fn is_resumable(&self, clock: &ClockReading) -> bool {
         self.expiry_seconds > 0
             && self.session_id != ABSENT_SESSION_ID
