@@ -88,4 +88,5 @@ A request crosses it four times, so a run on several machines is 8 to 20 ms slow
 - The VMs' steal time changed from 5 to 13% between runs, and reached 57% on single VMs. It decides the tail, so compare only alternating runs.
 - Target A has not run on 1,000 boards with cards, nor C for an hour.
 - The `results.json` of a run that is stopped during its verification lacks the probes of the link and the card, so its `card` check fails.
+- A trace should take the last `completed` of a request, not the first.
 - No test in CI runs a card or a degradation with real processes; each run's own probes are the check.

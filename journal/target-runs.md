@@ -125,6 +125,8 @@ Phases of 27809 complete traces, of 27810 acknowledged ones, in ms:
 | PUBACK to the device | 33.5 | 124.5 | 0% |
 | Sum | 181.3 | 5896.9 | |
 
+The negative phase is a flaw of the traces: they take the first `completed`, which probably belongs to a refused attempt that the ingress then repeated. The sum of the last two phases is right.
+
 Every run of B on 300 boards, in order. At 240,000/s every new build was later than 83e167f. Each also met more steal time, so the size of the loss is not known.
 
 | Rate | Build | Seconds | Late, %: before; after the fault | Errors | µs per message | Mean steal, % |
