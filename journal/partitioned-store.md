@@ -104,3 +104,30 @@ The card is busy for 27% of the time. With 0.5.0 and no card, loads alone took 3
 - **Memory.** The store holds up to 2.5 MiB of records, twice that during a checkpoint, 4 MiB of chunks and about 3 MiB for a fold. None of it yields when the node is under pressure.
 - A damaged header block retires the replica ID, although the chunks and bases hold the same changes.
 - Not run: 24 boards or more, two hours, an age of 3,600 s, a real card, or a conversion at a card's rates.
+
+## Memory in a flood
+
+`node_stays_within_its_memory_limit_during_combined_floods` began to fail in some runs, with the node killed 2 to 5 s into the flood.
+Heap profiles showed memtables of 6 to 13 MiB. A commit took the whole queue of up to 8 MiB, so the memtable passed its limit before the next check,
+and nothing in the store shrank while the node's memory was exhausted. These runs are in the dev profile, 6 to 12 side by side:
+
+| Build | Runs with a kill | Peak anonymous MiB of the node and its script processes |
+| --- | --- | --- |
+| 0.5.0 | 0 of 12 | 42 to 56 |
+| The partitioned store | 5 of 8 | 49 to 60 |
+| Commits of at most 512 KiB | 2 of 8 | 50 to 61 |
+| Also a quarter of the memtable and chunk cache in exhaustion, and unsynced records that count as a host's uncommitted changes | 1 of 40 | 44 to 56 in the others |
+
+The median peak is still 5 MiB above that of 0.5.0. A fold takes 2 to 3 MiB, and could wait during exhaustion; a follower's unsynced records could be limited too.
+Neither was tried. The effect of the earlier checkpoints on a site with 2,000 cells per board was not measured.
+
+## Against 0.5.0 at the highest rate
+
+`target-b-small.toml` on new disks, for 45 s with a strip loss at 25 s, in three alternating runs on a quiet 32-core VM, with plain release builds. All six held.
+
+| Build | µs per message | Late after the fault, % | GB a day |
+| --- | --- | --- | --- |
+| 83e167f | 125; 146; 154 | 0.09; 0.22; 0.40 | 37; 37; 38 |
+| 6444504 | 151; 145; 160 | 0.14; 0.19; 0.93 | 42; 42; 42 |
+
+The redesigns so far do not make a message cheaper.

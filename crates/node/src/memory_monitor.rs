@@ -82,6 +82,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
             MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
         let is_exhausted = is_memory_exhausted();
         node.run_job(move |event_loop| {
+            event_loop.storage.set_memory_exhaustion(is_exhausted);
             event_loop.runtime.access_protocol(|protocol, _| {
                 protocol.set_memory_state(state);
                 protocol

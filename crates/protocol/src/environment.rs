@@ -52,6 +52,11 @@ pub trait Environment: Engine {
     /// returned position.
     fn append_record(&mut self, record: LogRecord) -> LogPosition;
 
+    /// Returns the memory of the appended records that are not synced yet.
+    fn count_unsynced_bytes(&self) -> usize {
+        0
+    }
+
     /// Asks for a call of [`crate::Protocol::handle_loaded_value`] with the value that results
     /// from exactly the records appended so far. The protocol never repeats a request.
     fn request_value(&mut self, cell: CellId, load_id: u64);

@@ -197,6 +197,10 @@ impl<E: Engine> Environment for Context<E> {
         self.local.is_disk_verified && self.disk.get_health(self.local.now) == DiskHealth::Healthy
     }
 
+    fn count_unsynced_bytes(&self) -> usize {
+        self.disk.get_unsynced_bytes()
+    }
+
     fn get_sync_duration(&self) -> Duration {
         self.disk.get_sync_duration()
     }

@@ -95,7 +95,8 @@ impl LogWriter {
     /// Returns how full the active file is. At [`FULL_PPM`] the next checkpoint is due.
     pub fn get_fill_ppm(&self) -> u64 {
         let options = &self.shared.options;
-        let memtable_ppm = FULL_PPM * self.memtable.count_bytes() / options.get_memtable_bytes();
+        let memtable_bytes = self.shared.reduce_memory_limit(options.get_memtable_bytes());
+        let memtable_ppm = FULL_PPM * self.memtable.count_bytes() / memtable_bytes;
         (FULL_PPM * self.commit_offset / options.log_bytes).max(memtable_ppm)
     }
 

@@ -160,7 +160,8 @@ impl Reader {
     /// Evicts the least recently used other partitions until `chunk` fits.
     fn insert_chunk(&mut self, shared: &Shared, id: PartitionId, extent: Extent, chunk: Vec<u8>) {
         let byte_count = u64::from(extent.length);
-        while self.cached_bytes + byte_count > shared.options.get_chunk_cache_bytes() {
+        let cache_bytes = shared.reduce_memory_limit(shared.options.get_chunk_cache_bytes());
+        while self.cached_bytes + byte_count > cache_bytes {
             let others = self.partitions.iter_mut();
             let others = others.filter(|(other, cached)| **other != id && cached.byte_count > 0);
             let Some((_, oldest)) = others.min_by_key(|(_, cached)| cached.last_use) else {

@@ -1,6 +1,7 @@
 //! The state that the log writer, loads and maintenance share. No lock is held during I/O.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cellswarm_types::{CellId, ReplicaId};
@@ -26,11 +27,15 @@ pub(crate) enum FoldPriority {
     Urgent,
 }
 
+/// With a larger divisor, one large value would fill a memtable.
+const EXHAUSTION_DIVISOR: u64 = 4;
+
 pub(crate) struct Shared {
     pub directory: Directory,
     pub replica: ReplicaId,
     pub options: StoreOptions,
     pub state: Mutex<SharedState>,
+    pub is_memory_exhausted: AtomicBool,
 }
 
 pub(crate) struct SharedState {
@@ -71,6 +76,12 @@ impl SharedState {
 }
 
 impl Shared {
+    /// Returns the part of a buffer's `limit_bytes` that applies now.
+    pub fn reduce_memory_limit(&self, limit_bytes: u64) -> u64 {
+        let is_exhausted = self.is_memory_exhausted.load(Ordering::Relaxed);
+        if is_exhausted { limit_bytes / EXHAUSTION_DIVISOR } else { limit_bytes }
+    }
+
     pub fn lock_state(&self) -> MutexGuard<'_, SharedState> {
         lock_mutex(&self.state)
     }

@@ -55,7 +55,7 @@ pub struct EventLoop {
     completion_sender: mpsc::UnboundedSender<Completion>,
     completions: mpsc::UnboundedReceiver<Completion>,
     /// Dropped after `completions`, whose permits its load thread may be waiting for.
-    storage: Driver,
+    pub storage: Driver,
     /// The instant of `Timestamp(0)`.
     start_time: Instant,
     timer: Pin<Box<Sleep>>,

@@ -1,5 +1,6 @@
 //! The commit thread: appends queued records, syncs them by the policy and reports failures.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::SyncSender;
@@ -15,6 +16,9 @@ use crate::reader::read_pages;
 use crate::sync_policy::FLASH_PAGE_BYTES;
 use crate::{StorageError, SyncPolicy, WearBudget, lock_mutex};
 
+/// The log's backlog is checked between commits, and each record is copied into the commit and the
+/// memtable. So a longer queue is written in several commits.
+const MAX_COMMIT_BYTES: u64 = 512 << 10;
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_YIELD_DURATION: Duration = Duration::from_micros(500);
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(100);
@@ -29,6 +33,8 @@ pub(super) struct CommitLoop {
     maintenance_thread: Thread,
     start_time: Instant,
     batch: Vec<Command>,
+    /// The commands that have left the queue and are not executed yet.
+    taken_commands: VecDeque<Command>,
     has_unsynced_event: bool,
     last_commit_duration: Duration,
 }
@@ -51,6 +57,7 @@ impl CommitLoop {
             maintenance_thread,
             start_time,
             batch,
+            taken_commands: VecDeque::new(),
             has_unsynced_event: false,
             last_commit_duration: Duration::ZERO,
         }
@@ -63,19 +70,25 @@ impl CommitLoop {
             } else if self.writer.is_backlogged() && self.writer.get_unsynced_bytes() == 0 {
                 self.context.queue.wait_while_open(BACKLOG_POLL_INTERVAL);
             } else {
-                self.execute_commands();
+                self.execute_commands(MAX_COMMIT_BYTES);
                 self.commit_or_wait();
             }
         }
-        self.execute_commands();
+        self.execute_commands(u64::MAX);
         if self.writer.get_unsynced_bytes() > 0 {
             self.commit_records();
         }
     }
 
-    fn execute_commands(&mut self) {
-        self.has_unsynced_event |= self.context.queue.take_commands(&mut self.batch);
-        for command in self.batch.drain(..) {
+    /// Executes the queued commands until `max_unsynced_bytes` await a commit.
+    fn execute_commands(&mut self, max_unsynced_bytes: u64) {
+        if self.taken_commands.is_empty() || max_unsynced_bytes == u64::MAX {
+            self.has_unsynced_event |= self.context.queue.take_commands(&mut self.batch);
+            self.taken_commands.extend(self.batch.drain(..));
+        }
+        while self.writer.get_unsynced_bytes() < max_unsynced_bytes
+            && let Some(command) = self.taken_commands.pop_front()
+        {
             match command {
                 Command::Append(record) => drop(self.writer.append_record(&record)),
                 Command::Load { cell, load_id } => {
@@ -95,6 +108,7 @@ impl CommitLoop {
             }
         }
         self.batch.shrink_to(RETAINED_COMMAND_COUNT);
+        self.taken_commands.shrink_to(RETAINED_COMMAND_COUNT);
     }
 
     fn commit_or_wait(&mut self) {

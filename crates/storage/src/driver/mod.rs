@@ -200,6 +200,14 @@ impl Driver {
         self.context.queue.push_commands(commands)
     }
 
+    /// While `is_exhausted`, checkpoints start earlier, and fewer chunks stay in memory.
+    pub fn set_memory_exhaustion(&self, is_exhausted: bool) {
+        self.context
+            .shared
+            .is_memory_exhausted
+            .store(is_exhausted, std::sync::atomic::Ordering::Relaxed);
+    }
+
     pub fn get_statistics(&self) -> StorageStatistics {
         *self.context.shared.directory.lock_statistics()
     }
