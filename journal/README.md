@@ -106,11 +106,13 @@ today's.
 - [Simulator](simulator.md): a deterministic swarm in one thread.
 - [Testbed](testbed.md): faults on real processes, and checking long histories.
 - [Site testbed](site-testbed.md): 300 to 1,000 nodes with a board's limits.
-- [Cards and degraded boards](cards-and-degraded-boards.md): a testbed that shows age, and where the time goes.
+- [Cards and degraded boards](cards-and-degraded-boards.md): the testbed's cards, aging, degradations, traces and tunnel.
 - [Test suites](test-suites.md): running them side by side.
 - [Check of sends](sends-check.md): sends, callbacks and expiry, by a model that did not write them.
 - [Check of health and congestion control](health-check.md): degraded boards, pacing and the MTU, by a model that did not write them.
 - [Check of the store](store-check.md): partitions, paging and packing, by a model that did not write them.
+- [Check of delivery](delivery-check.md): commands to devices, by a model that did not write their delivery.
+- [Target runs](target-runs.md): the company, the highest rate and a bad hour, and where the time goes.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
 - [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
 - [Code review](code-review.md): defects found by reading, and every change to an existing test.
