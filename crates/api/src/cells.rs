@@ -57,6 +57,8 @@ pub struct ReplicaInfo {
     pub name: String,
     pub power: String,
     pub rack: String,
+    #[serde(default)]
+    pub zone: String,
     pub replica_id: String,
 }
 

@@ -24,6 +24,8 @@ pub struct MemberInfo {
     pub degradation: Option<String>,
     pub power: String,
     pub rack: String,
+    #[serde(default)]
+    pub zone: String,
     pub weight: u32,
     pub replica_id: String,
     /// The UDP address for traffic between nodes.

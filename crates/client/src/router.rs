@@ -193,6 +193,7 @@ mod tests {
             status: "alive".to_owned(),
             power: format!("strip-{}", index / 2),
             rack: String::new(),
+            zone: String::new(),
             weight: 100,
             replica_id: ReplicaId(index).to_string(),
             address: String::new(),

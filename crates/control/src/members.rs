@@ -27,6 +27,7 @@ pub fn describe_member(member: &Member) -> MemberInfo {
         degradation: member.get_degradation().map(|cause| cause.get_name().into()),
         power: profile.power.unwrap_or_default(),
         rack: profile.rack.unwrap_or_default(),
+        zone: profile.zone.unwrap_or_default(),
         weight: profile.weight,
         replica_id: profile.replica.to_string(),
         address: profile.node_address.to_string(),

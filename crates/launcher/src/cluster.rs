@@ -16,6 +16,7 @@ use cellswarm_client::{Client, ClientConfig, Protocol};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::options::select_zone;
 use crate::ports::PortReservation;
 use crate::process::KEY_FILE_NAME;
 use crate::{
@@ -36,6 +37,7 @@ struct ResumeState {
     token: Option<String>,
     /// By node name.
     first_ports: BTreeMap<String, u16>,
+    zone_count: Option<usize>,
 }
 
 /// Dropping it kills the nodes, which loses no acknowledged message.
@@ -59,7 +61,9 @@ impl LocalCluster {
     pub fn new(mut options: ClusterOptions) -> Result<Self> {
         options.directory = std::path::absolute(&options.directory)?;
         let _directory_lock = lock_directory(&options.directory)?;
-        let state = read_json_file(&options.directory.join(RESUME_FILE_NAME))?.unwrap_or_default();
+        let mut state: ResumeState =
+            read_json_file(&options.directory.join(RESUME_FILE_NAME))?.unwrap_or_default();
+        state.zone_count = options.zone_count.or(state.zone_count);
         let nodes = std::mem::take(&mut options.nodes);
         let mut cluster = Self { nodes: Vec::new(), options, state, _directory_lock };
         cluster.remove_cluster_file();
@@ -79,7 +83,10 @@ impl LocalCluster {
         nodes: impl IntoIterator<Item = NodeOptions>,
     ) -> Result<&mut [NodeProcess]> {
         let first_index = self.nodes.len();
-        for options in nodes {
+        for mut options in nodes {
+            if let Some(zone_count) = self.state.zone_count.filter(|_| options.zone.is_empty()) {
+                options.zone = select_zone(self.nodes.len(), zone_count);
+            }
             let ports =
                 PortReservation::acquire(self.state.first_ports.get(&options.name).copied())?;
             self.state.first_ports.insert(options.name.clone(), ports.first_port);

@@ -25,6 +25,8 @@ pub struct NodeEntry {
     pub pid: u32,
     pub power: String,
     pub rack: String,
+    #[serde(default)]
+    pub zone: String,
     pub data_dir: PathBuf,
     /// The argument vector that starts this node on the same ports.
     pub command: Vec<String>,

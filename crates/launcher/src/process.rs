@@ -122,6 +122,7 @@ impl NodeProcess {
             pid: self.pid().expect("cluster.json is written while every node runs"),
             power: self.options.power.clone(),
             rack: self.options.rack.clone(),
+            zone: self.options.zone.clone(),
             data_dir: self.data_directory(),
             command: self.build_command(),
         }
@@ -139,6 +140,7 @@ impl NodeProcess {
             ("--join", join_addresses.map(SocketAddr::to_string).collect::<Vec<_>>().join(",")),
             ("--power", self.options.power.clone()),
             ("--rack", self.options.rack.clone()),
+            ("--zone", self.options.zone.clone()),
         ];
         let flags = flags.into_iter().filter(|(_, value)| !value.is_empty());
         let mut command = self.options.command_prefix.clone();

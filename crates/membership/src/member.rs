@@ -26,6 +26,8 @@ pub struct Profile {
     /// The node's share of replicas, relative to other nodes.
     pub weight: u32,
     pub software_version: String,
+    /// The board's room or switch, in lower case. Only placement rules refer to it.
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +54,7 @@ impl Profile {
             rack: None,
             weight: DEFAULT_WEIGHT,
             software_version: env!("CARGO_PKG_VERSION").into(),
+            zone: None,
         }
     }
 
@@ -60,6 +63,7 @@ impl Profile {
         validate_text("software version", &self.software_version)?;
         self.power.iter().try_for_each(|label| validate_text("power label", label))?;
         self.rack.iter().try_for_each(|label| validate_text("rack label", label))?;
+        self.zone.iter().try_for_each(|label| validate_text("zone label", label))?;
         if !(1..=MAX_WEIGHT).contains(&self.weight) {
             return Err(ProfileError::InvalidWeight(self.weight));
         }
@@ -77,7 +81,7 @@ impl Profile {
     }
 }
 
-/// Returns the failure domain that a power or rack label names: letter case does not matter.
+/// Returns the failure domain that a power, rack or zone label names: letter case does not matter.
 ///
 /// [`crate::Placement`] must not do this itself, because a stored genesis record may have labels
 /// that differ only in case, and the configs that it derives must never change.

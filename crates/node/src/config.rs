@@ -34,6 +34,7 @@ pub struct NodeConfig {
     pub mqtt_address: Option<SocketAddr>,
     pub power: Option<String>,
     pub rack: Option<String>,
+    pub zone: Option<String>,
     pub weight: u32,
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
@@ -64,6 +65,7 @@ impl NodeConfig {
             mqtt_address: None,
             power: None,
             rack: None,
+            zone: None,
             weight: DEFAULT_WEIGHT,
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: cellswarm_protocol::Settings::DEFAULT_VALUE_CACHE_BYTES,
@@ -86,6 +88,7 @@ impl NodeConfig {
             mqtt_address: self.mqtt_address.map(complete_address),
             power: self.power.clone(),
             rack: self.rack.clone(),
+            zone: self.zone.clone(),
             weight: self.weight,
             ..Profile::new(&self.name, replica, node_address)
         }

@@ -158,12 +158,12 @@ impl Testbed {
         Ok(node)
     }
 
-    /// Adds a stopped node in the power domain and rack of `sibling`. Start it with
+    /// Adds a stopped node in the power domain, rack and zone of `sibling`. Start it with
     /// [`Self::restore_nodes`].
     pub async fn add_node(&mut self, sibling: NodeIndex) -> Result<NodeIndex> {
-        let NodeOptions { power, rack, .. } = self.get_process(sibling).options.clone();
+        let NodeOptions { power, rack, zone, .. } = self.get_process(sibling).options.clone();
         let node = self
-            .configure_node(NodeOptions { power, rack, ..NodeOptions::new(self.nodes.len()) })
+            .configure_node(NodeOptions { power, rack, zone, ..NodeOptions::new(self.nodes.len()) })
             .await?;
         self.inject_fault(&[node], NodeFault::Kill)?;
         self.clients.add_node(node, &self.cluster.nodes[node].url(), self.cluster.token())?;

@@ -163,7 +163,8 @@ fn format_cell(info: &CellInfo) -> String {
     let CellInfo { cell, version, epoch, host, deployment, outbox_count, .. } = info;
     let CellInfo { key_count, state_bytes, sender_count, sender_bytes, .. } = info;
     let replicas = info.replicas.iter().cloned();
-    let replicas = replicas.map(|replica| [replica.name, replica.power, replica.rack]);
+    let replicas =
+        replicas.map(|replica| [replica.name, replica.power, replica.rack, replica.zone]);
     let suffix = if info.is_deleted { " (deleted)" } else { "" };
     let summary = format!(
         "Cell:        {cell}{suffix}\n\
@@ -172,7 +173,7 @@ fn format_cell(info: &CellInfo) -> String {
          State keys:  {key_count} ({state_bytes} bytes)\n\
          Senders:     {sender_count} ({sender_bytes} bytes)\n\
          Outbox:      {outbox_count}\n\n{}",
-        format_table(["REPLICA", "POWER", "RACK"], replicas)
+        format_table(["REPLICA", "POWER", "RACK", "ZONE"], replicas)
     );
     let mut paragraphs = vec![summary];
     if !info.current_values.is_empty() {

@@ -9,7 +9,8 @@ use cellswarm_api::DEFAULT_REPLICA_COUNT;
 use cellswarm_client::Client;
 use cellswarm_examples::EXAMPLE_TYPES;
 use cellswarm_launcher::{
-    ClusterOptions, DEFAULT_DATA_DIRECTORY, LocalCluster, NodeProcess, wait_for_termination,
+    ClusterOptions, DEFAULT_DATA_DIRECTORY, LocalCluster, NodeOptions, NodeProcess,
+    wait_for_termination,
 };
 use cellswarm_types::validate_identifier;
 use serde_json::json;
@@ -25,9 +26,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Number of nodes. An existing cluster can grow but not shrink [default: 7, or as before]
+    /// Number of nodes. An existing cluster can grow but not shrink [default: 7, or as many per zone as replicas, or as before]
     #[arg(long = "nodes", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
     node_count: Option<u16>,
+    /// Spread the nodes over the zones zone-1 to zone-COUNT [default: none, or as before]
+    #[arg(long = "zones", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    zone_count: Option<u16>,
     /// Replicas per cell in a new cluster
     #[arg(long = "replicas", value_name = "COUNT", default_value_t = DEFAULT_REPLICA_COUNT)]
     replica_count: usize,
@@ -84,8 +88,14 @@ async fn run_cluster(arguments: Arguments) -> Result<Infallible> {
 fn build_cluster_options(arguments: &Arguments) -> Result<ClusterOptions> {
     let Arguments { data_directory, replica_count, .. } = arguments;
     let stored_count = LocalCluster::read_node_count(data_directory)?;
+    let zone_count = arguments.zone_count.map(usize::from);
+    let default_count = DEFAULT_NODE_COUNT.max(zone_count.unwrap_or(0) * replica_count);
     let node_count =
-        arguments.node_count.map(usize::from).max(stored_count).unwrap_or(DEFAULT_NODE_COUNT);
+        arguments.node_count.map(usize::from).max(stored_count).unwrap_or(default_count);
+    ensure!(
+        zone_count <= Some(node_count),
+        "{node_count} nodes cannot fill every zone; raise --nodes or lower --zones"
+    );
     ensure!(
         stored_count.is_some() || node_count >= *replica_count,
         "{node_count} nodes cannot hold {replica_count} replicas per cell; raise --nodes or lower \
@@ -93,6 +103,7 @@ fn build_cluster_options(arguments: &Arguments) -> Result<ClusterOptions> {
     );
     let mut options = ClusterOptions::new(std::env::current_exe()?, data_directory, node_count);
     options.replica_count = *replica_count;
+    options.zone_count = zone_count;
     options.types = EXAMPLE_TYPES.to_vec();
     for node in &mut options.nodes {
         node.extra_arguments.clone_from(&arguments.node_arguments);
@@ -106,13 +117,14 @@ fn build_cluster_options(arguments: &Arguments) -> Result<ClusterOptions> {
 fn format_cluster(cluster: &LocalCluster, arguments: &Arguments) -> String {
     let format_row = |node: &NodeProcess| {
         let pid = node.pid().unwrap_or_default().to_string();
-        [node.options.name.clone(), node.url(), node.options.power.clone(), pid]
+        let NodeOptions { name, power, zone, .. } = node.options.clone();
+        [name, node.url(), power, zone, pid]
     };
     let is_default_directory = arguments.data_directory == Path::new(DEFAULT_DATA_DIRECTORY);
     format!(
         "{}\n\nThe cluster is ready; its token is in {}. Press Ctrl-C to stop it.\n\
          Try: cellswarm call kv/counter add '{{\"key\": \"visits\", \"amount\": 1}}'{}",
-        format_table(["NAME", "URL", "POWER", "PID"], cluster.nodes.iter().map(format_row)),
+        format_table(["NAME", "URL", "POWER", "ZONE", "PID"], cluster.nodes.iter().map(format_row)),
         cluster.cluster_file_path().display(),
         if is_default_directory { "" } else { " --url URL --token TOKEN" }
     )

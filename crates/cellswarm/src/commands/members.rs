@@ -24,11 +24,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                 member.degradation.map_or(member.status, |cause| format!("degraded: {cause}")),
                 member.power,
                 member.rack,
+                member.zone,
                 weight,
                 member.address,
                 http_address,
             ]
         });
-        format_table(["NAME", "STATUS", "POWER", "RACK", "WEIGHT", "ADDRESS", "HTTP"], rows)
+        format_table(["NAME", "STATUS", "POWER", "RACK", "ZONE", "WEIGHT", "ADDRESS", "HTTP"], rows)
     })
 }

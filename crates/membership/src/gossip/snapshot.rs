@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use cellswarm_types::{ReplicaId, SwarmTime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::expiry::RETENTION_MS;
 use super::{Membership, Source};
-use crate::{Liveness, Member, Mode};
+use crate::{Incarnation, Liveness, Member, Mode, Profile};
 
 /// An unchanged table is rewritten daily, so that its records are far from expiry when loaded.
 const REFRESH_INTERVAL_MS: u64 = RETENTION_MS / 7;
@@ -17,9 +17,81 @@ const REFRESH_INTERVAL_MS: u64 = RETENTION_MS / 7;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     swarm_time: SwarmTime,
-    members: Vec<Member>,
+    members: Vec<StoredMember>,
     removed_replicas: Vec<ReplicaId>,
     deleted_addresses: VecDeque<SocketAddr>,
+    /// Parallel to `members`. A file of a disk format before 6 ends before this field.
+    #[serde(deserialize_with = "deserialize_zones")]
+    zones: Vec<Option<String>>,
+}
+
+fn deserialize_zones<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Option<String>>, D::Error> {
+    Ok(Vec::deserialize(deserializer).unwrap_or_default())
+}
+
+/// The disk format of a [`Member`], which is independent of its wire format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct StoredMember {
+    name: String,
+    replica: ReplicaId,
+    node_address: SocketAddr,
+    http_address: Option<SocketAddr>,
+    mqtt_address: Option<SocketAddr>,
+    power: Option<String>,
+    rack: Option<String>,
+    weight: u32,
+    software_version: String,
+    name_generation: u32,
+    retired_replicas: Vec<ReplicaId>,
+    incarnation: Incarnation,
+    mode: Mode,
+    liveness: Liveness,
+    liveness_time: SwarmTime,
+}
+
+impl StoredMember {
+    fn from_member(member: Member) -> Self {
+        Self {
+            name: member.profile.name,
+            replica: member.profile.replica,
+            node_address: member.profile.node_address,
+            http_address: member.profile.http_address,
+            mqtt_address: member.profile.mqtt_address,
+            power: member.profile.power,
+            rack: member.profile.rack,
+            weight: member.profile.weight,
+            software_version: member.profile.software_version,
+            name_generation: member.name_generation,
+            retired_replicas: member.retired_replicas,
+            incarnation: member.incarnation,
+            mode: member.mode,
+            liveness: member.liveness,
+            liveness_time: member.liveness_time,
+        }
+    }
+
+    fn into_member(self, zone: Option<String>) -> Member {
+        Member {
+            profile: Profile {
+                http_address: self.http_address,
+                mqtt_address: self.mqtt_address,
+                power: self.power,
+                rack: self.rack,
+                weight: self.weight,
+                software_version: self.software_version,
+                zone,
+                ..Profile::new(self.name, self.replica, self.node_address)
+            },
+            name_generation: self.name_generation,
+            retired_replicas: self.retired_replicas,
+            incarnation: self.incarnation,
+            mode: self.mode,
+            liveness: self.liveness,
+            liveness_time: self.liveness_time,
+        }
+    }
 }
 
 impl Membership {
@@ -31,16 +103,19 @@ impl Membership {
     pub fn create_snapshot(&self) -> Snapshot {
         Snapshot {
             swarm_time: self.swarm_time,
-            members: self.list_members().cloned().collect(),
+            members: self.list_members().cloned().map(StoredMember::from_member).collect(),
             removed_replicas: self.table.list_removals().map(|(_, replica)| replica).collect(),
             deleted_addresses: self.expiry.deleted_addresses.clone(),
+            zones: self.list_members().map(|member| member.profile.zone.clone()).collect(),
         }
     }
 
     pub(super) fn restore_snapshot(&mut self, snapshot: Snapshot) {
         self.swarm_time = snapshot.swarm_time;
         self.expiry.deleted_addresses = snapshot.deleted_addresses;
+        let mut zones = snapshot.zones.into_iter();
         for member in snapshot.members {
+            let member = member.into_member(zones.next().flatten());
             if member.profile.name == self.settings.profile.name {
                 self.supersede_record(&member);
                 if member.mode == Mode::Decommissioning {
@@ -56,5 +131,26 @@ impl Membership {
         for replica in snapshot.removed_replicas {
             self.merge_removal(replica, Source::Table);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellswarm_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn reads_a_file_that_lacks_the_zones() {
+        let address: SocketAddr = "127.0.0.1:7400".parse().unwrap();
+        let (no_address, no_replicas) = (None::<SocketAddr>, Vec::<ReplicaId>::new());
+        let addresses = (address, no_address, no_address);
+        let profile = ("a", ReplicaId(7), addresses, Some("strip"), Some("rack"), 100_u32, "0.5.0");
+        let state = (1_u32, &no_replicas, (2_u64, 3_u64), Mode::Active, Liveness::Down, 4_u64);
+        let content = codec::encode(&(9_u64, vec![(profile, state)], &no_replicas, vec![address]));
+        let snapshot: Snapshot = codec::decode(&content).unwrap();
+        let member = snapshot.members[0].clone().into_member(None);
+        assert_eq!((member.profile.rack.as_deref(), member.liveness_time), (Some("rack"), 4));
+        assert_eq!((snapshot.deleted_addresses, snapshot.zones), ([address].into(), vec![]));
     }
 }

@@ -129,14 +129,15 @@ async fn inspect_cell(
 }
 
 fn describe_replica(state: &ServerState, replica: ReplicaId) -> ReplicaInfo {
-    let (name, power, rack) = match state.find_profile(replica) {
-        Some(profile) => (profile.name, profile.power, profile.rack),
-        None => (replica.to_string(), None, None),
+    let (name, power, rack, zone) = match state.find_profile(replica) {
+        Some(profile) => (profile.name, profile.power, profile.rack, profile.zone),
+        None => (replica.to_string(), None, None, None),
     };
     ReplicaInfo {
         name,
         power: power.unwrap_or_default(),
         rack: rack.unwrap_or_default(),
+        zone: zone.unwrap_or_default(),
         replica_id: replica.to_string(),
     }
 }

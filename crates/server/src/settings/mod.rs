@@ -66,6 +66,9 @@ pub struct NodeSettings {
     /// Rack: nodes with the same label can fail together
     #[arg(long, env = "CELLSWARM_RACK", value_name = "LABEL")]
     pub rack: Option<String>,
+    /// Zone: the board's room or switch, in which placement rules can keep cells
+    #[arg(long, env = "CELLSWARM_ZONE", value_name = "LABEL")]
+    pub zone: Option<String>,
     /// This node's share of replicas, relative to other nodes
     #[arg(long, env = "CELLSWARM_WEIGHT", default_value_t = DEFAULT_WEIGHT)]
     pub weight: u32,
@@ -205,6 +208,7 @@ impl NodeSettings {
             discovery_port: self.discovery_port,
             power: self.power.as_deref().map(normalize_label).filter(|label| !label.is_empty()),
             rack: self.rack.as_deref().map(normalize_label).filter(|label| !label.is_empty()),
+            zone: self.zone.as_deref().map(normalize_label).filter(|label| !label.is_empty()),
             weight: self.weight,
             grace_period: Duration::from_secs(self.grace_period_seconds.into()),
             value_cache_bytes: usize::from(self.cache_mib).saturating_mul(1 << 20),
