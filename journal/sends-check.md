@@ -32,11 +32,13 @@ A run has 750 to 1,250 sends. The checker detects each of ten corrupted historie
 
 Destinations that are not stalled yet can still fill a reserve in their first 5 s.
 
-## Open
+## Fixed afterwards
 
-- The `onError` of a refused send is stored without waiting, because its timer must commit. Ten timers that are due together, with 256
-  refused sends each, therefore displace callbacks that have not failed. Bulk timers could wait for the table, as in 0.5.0.
-- `rmqtt-codec` reads the Message Expiry Interval as a nonzero number, so 0 closes the connection.
+- The `onError` of a refused send is stored without waiting, because its timer must commit. Ten timers that were due together, with 256
+  refused sends each, displaced callbacks that had not failed. From 256 KiB of callbacks that have not run, these now run first.
+  Failing such a timer with `outbox_full` was rejected, because a later timer could park it. A threshold of 128 KiB was rejected, because
+  a steady flow of outcomes reaches it and would starve the timers.
+- `rmqtt-codec` reads the Message Expiry Interval as a nonzero number, so 0 closed the connection. The node now replaces it with 1 s.
 
 ## Changed tests
 
@@ -46,5 +48,5 @@ The changed counts in `scripted/sends.rs` and `test_full_outbox.py` follow the n
 | --- | --- |
 | `stalled_destinations_that_fill_the_outbox…` | It left the reserve of calls empty, and so missed fault 3. A second test fills it. |
 | `test_callback_commits_beside_a_stalled_destination` | Unchanged, it no longer reached the limit of callbacks. It now makes 1,600 in place of 160. |
-| `test_cycle_of_three_cells_drains_full_outboxes` | Its 2,250 sends per cell are now below the limit of 3,072, so it cannot deadlock. Only the scripted rings test a lossless drain. |
+| `test_cycle_of_three_cells_drains_full_outboxes` | Its 2,250 sends per cell were below the new limit of 3,072. It now makes 4,500, and asserts that a timer has found its outbox full. |
 | The demo's verification | It ignores gaps. A missing dose still fails its comparison with the relay. |

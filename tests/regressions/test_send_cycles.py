@@ -9,7 +9,7 @@ const [FACTOR, HOP_COUNT] = [%d, %d];
 export default {
   link(cell, next) { cell.state.put("next", next); },
   start(cell, cells) { for (const name of cells) cell.send(name, "schedule", Date.now() + 1000); },
-  schedule(cell, time) { cell.setTimer("fill", { at: time, payload: 9 }); },
+  schedule(cell, time) { cell.setTimer("fill", { at: time, payload: 18 }); },
   fill(cell, runCount) {
     for (let index = 0; index < 250; index++)
       cell.send(cell.state.get("next"), "forward", HOP_COUNT);
@@ -27,7 +27,7 @@ CELLS = ["ring/a", "ring/b", "ring/c"]
 
 
 def start_cycle(swarm, factor, hop_count=2):
-    """Each cell sends 2,250 messages around the cycle, and each hop multiplies them by `factor`."""
+    """Each cell sends 4,500 messages around the cycle, and each hop multiplies them by `factor`."""
     swarm.deploy_source("ring", SOURCE % (factor, hop_count))
     for index, cell in enumerate(CELLS):
         swarm.call_method(cell, "link", CELLS[index - 1])
@@ -44,9 +44,11 @@ def test_cycle_of_three_cells_drains_full_outboxes(start_swarm):
 
     swarm, counts = start_swarm(), dict.fromkeys(CELLS, 0)
     start_cycle(swarm, factor=1)
-    for expected_count in range(750, 3 * 2250 + 1, 750):
+    for expected_count in range(750, 3 * 4500 + 1, 750):
         wait_until(lambda expected_count=expected_count: read_min_count() >= expected_count)
-    assert counts == dict.fromkeys(CELLS, 3 * 2250)
+    assert counts == dict.fromkeys(CELLS, 3 * 4500)
+    errors = [swarm.read_json(f"/v1/cells/{cell}")["errors"] for cell in CELLS]
+    assert "outbox_full" in str(errors), "no timer had to wait for its outbox"
 
 
 def test_growing_cycle_fails_sends_and_is_reported_until_a_deployment_ends_it(start_swarm):

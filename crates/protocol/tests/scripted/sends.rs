@@ -675,8 +675,7 @@ fn burst_of_failed_callbacks_blocks_no_send_and_drops_the_oldest_with_a_report()
 }
 
 #[test]
-#[should_panic(expected = "known issue: an onError was dropped before its first run")]
-fn known_issue_refused_sends_displace_callbacks_that_have_not_failed() {
+fn refused_sends_displace_no_callback_that_has_not_failed() {
     let cluster = &mut create_cluster_with_stalled_sink();
     let send = CellSend { on_error: Some("get".into()), ..create_send("get", "") };
     let (sends, schedule) =
@@ -694,7 +693,7 @@ fn known_issue_refused_sends_displace_callbacks_that_have_not_failed() {
     let errors = inspect_cell(cluster, CELL).errors;
     assert!(
         errors.iter().all(|error| !error.message.contains("was dropped")),
-        "known issue: an onError was dropped before its first run"
+        "an onError was dropped before its first run"
     );
 }
 

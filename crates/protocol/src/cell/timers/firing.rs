@@ -206,6 +206,13 @@ impl Transaction<'_> {
         let add_order =
             |(name, timer)| Some((self.get_firing_order(&timer, deployment)?, name, timer));
         let due_timers: Vec<_> = timers.into_iter().filter_map(add_order).collect();
+        if let Some(&(order, name, _)) =
+            due_timers.last().filter(|(.., last)| last.is_new_callback())
+            && due_timers.len() > 1
+            && self.has_callback_backlog()
+        {
+            return Some((order, name));
+        }
 
         // Slow retries can become due faster than they run. So each gets only one attempt before the
         // timer that has waited longest, and a failed callback gets none before a one-shot timer.

@@ -176,7 +176,7 @@ impl Timer {
         !matches!(self.kind, TimerKind::Period { .. } | TimerKind::Cron(_))
     }
 
-    pub(super) fn is_new_callback(&self) -> bool {
+    pub(in crate::cell) fn is_new_callback(&self) -> bool {
         matches!(self.kind, TimerKind::Callback(_)) && self.failure.is_none()
     }
 
