@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, except for the wait in a socket to which the client keeps writing.
+Fixed.
 
 ## Found by
 
@@ -25,14 +25,19 @@ Dropping the publish at the client's node was rejected: a submitted call cannot 
 
 The kernel reports only the age of a socket's newest data, which is a lower bound. The time since the socket was last empty is an upper
 bound, but it grows without limit for a client that saturates its connection, and would drop its fresh publishes. Kernel receive timestamps
-(`SO_TIMESTAMPING`) remain to be tried.
+(`SO_TIMESTAMPING`) were not built: TCP merges queued segments and keeps the later timestamp.
+
+The node uses an upper bound that stays tight. A connection that was waiting for input dates it by its wake-up, or by the start of a stall of the
+whole thread, which a tick every 250 ms reveals. While a socket stays filled, the node counts its queued bytes at most every 100 ms, and whatever follows
+them arrived later. That overstates a steady wait at most twofold. The last packet in the socket has the kernel's exact age.
+A binary call's timeout still counts from the lower bound; its end promises nothing about the effect.
 
 A resend on a new connection starts the interval again, unless the cell has the original's outcome. A will ignores the interval, which
-MQTT counts only from the will's publication. The codec refuses an interval of 0 as malformed.
+MQTT counts only from the will's publication. The codec refuses an interval of 0 as malformed, so the node changes it to 1 s before decoding.
 
 ## Cost
 
-A publish with an expiry takes a second commit, which those within 100 ms share, and one system call.
+A publish with an expiry takes a second commit, which those within 100 ms share.
 
 ## Test
 

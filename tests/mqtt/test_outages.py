@@ -172,10 +172,7 @@ def test_reports_a_publish_whose_connection_closed_before_connack(swarm, name):
     assert swarm.count_drops(name) == {"connection_closed": 1}
 
 
-@pytest.mark.parametrize(
-    "keeps_writing",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("keeps_writing", [False, True])
 def test_counts_the_wait_in_the_socket_toward_an_expiry(swarm, connect_device, name, keeps_writing):
     device, topic = connect_device(), f"cells/recorder/{name}/record"
     device.publish_message(topic, 0)
@@ -189,3 +186,14 @@ def test_counts_the_wait_in_the_socket_toward_an_expiry(swarm, connect_device, n
     device.publish_message(topic, 3)
     wait_until(lambda: 3 in swarm.list_records(name))
     assert swarm.list_records(name) == [0, 3]
+
+
+def test_runs_a_publish_that_arrives_at_the_end_of_a_pause(swarm, connect_device, name):
+    device, topic = connect_device(), f"cells/recorder/{name}/record"
+    device.publish_message(topic, 0)
+    properties = build_properties(PacketTypes.PUBLISH, MessageExpiryInterval=5)
+    with pause_nodes(swarm.nodes[:1]):
+        time.sleep(5.5)
+        device.client.publish(topic, 1, 1, properties=properties)
+    device.wait_for_callback("publish")
+    assert swarm.list_records(name) == [0, 1]

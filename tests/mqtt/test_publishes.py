@@ -3,7 +3,6 @@ from subprocess import PIPE, Popen
 
 import paho.mqtt.client as mqtt
 import pytest
-from known_issues import check_known_issue, known_issue
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 from support import build_properties, wait_until
@@ -209,11 +208,12 @@ def test_maps_the_values_of_an_inbound_route(swarm, connect_device, name, method
     assert swarm.list_records(name) == 3 * expected
 
 
-@known_issue("the codec refuses a Message Expiry Interval of 0")
-def test_answers_a_publish_with_an_expiry_interval_of_zero(connect_device, name):
-    device = connect_device()
+def test_answers_a_publish_with_an_expiry_interval_of_zero(swarm, connect_device, name):
+    device, topic = connect_device(), f"cells/recorder/{name}/record"
+    device.publish_message(topic, 0)
     properties = build_properties(PacketTypes.PUBLISH, MessageExpiryInterval=0)
-    device.client.publish(f"cells/recorder/{name}/record", 1, 1, properties=properties)
-    answers, disconnections = device.callbacks["publish"], device.callbacks["disconnect"]
-    wait_until(lambda: not (answers.empty() and disconnections.empty()))
-    check_known_issue(disconnections.empty(), "the node closed the connection")
+    device.client.publish(topic, 1, 1, properties=properties)
+    device.wait_for_callback("publish")
+    assert device.callbacks["disconnect"].empty()
+    # The publish expires if the machine delays it by a second.
+    assert len(swarm.list_records(name)) + swarm.count_drops(name).get("expired", 0) == 2

@@ -13,8 +13,10 @@ mod mqtt;
 mod pipeline;
 mod routes;
 mod settings;
+mod stall_monitor;
 mod state;
 mod systemd;
+mod timed_socket;
 mod tls;
 mod unauthenticated;
 

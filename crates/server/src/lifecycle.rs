@@ -55,6 +55,7 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
     state.tls.operator_certificate = operator_certificate.map(Arc::new);
     let state = Arc::new(state);
     tokio::spawn(state.clone().invalidate_host_names());
+    tokio::spawn(state.stall_monitor.clone().record_ticks());
     let address_task = AddressTask::default();
     let server_task = tokio::spawn(serve_clients(
         state.clone(),

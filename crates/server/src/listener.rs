@@ -13,7 +13,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellswarm_floating::TrackedSocket;
 use cellswarm_node::{is_memory_exhausted, is_under_memory_pressure};
@@ -28,6 +28,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
 use crate::state::ServerState;
+use crate::timed_socket::{TimedSocket, get_input_age};
 use crate::unauthenticated::{Registration, UnauthenticatedConnections};
 
 /// Limits the wait for the first byte and for the TLS handshake.
@@ -291,15 +292,17 @@ async fn open_transport(
 
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
+    let arrival_time = state.stall_monitor.get_wake_time(Instant::now());
     let uses_tls = first_byte == [TLS_HANDSHAKE_BYTE];
     let byte_count = buffer_bytes + if uses_tls { BYTES_PER_TLS_SESSION } else { 0 };
     let Some(permit) = complete_permit(permit, registration, byte_count, state).await else {
         anyhow::bail!("no memory is available for a connection of {byte_count} bytes");
     };
+    let local_address = socket.local_addr()?.ip().to_canonical();
+    let socket = TimedSocket::new(socket, arrival_time, state.stall_monitor.clone());
     if !uses_tls {
         return Ok((Transport(Either::Left(socket)), permit));
     }
-    let local_address = socket.local_addr()?.ip().to_canonical();
     let seeds = state.control.list_authority_seeds();
     // Without the box, a connection would hold these 9 KiB before it is charged, even without TLS.
     let mut stream =
@@ -312,7 +315,7 @@ async fn open_transport(
 
 /// A TLS connection ends with `close_notify` or, if the process dies, with a reset. OpenSSL reports
 /// a bare FIN as a protocol error, after which libmosquitto does not reconnect.
-struct Transport(Either<TcpStream, Box<TlsStream<TcpStream>>>);
+struct Transport(Either<TimedSocket, Box<TlsStream<TimedSocket>>>);
 
 impl Drop for Transport {
     fn drop(&mut self) {
@@ -349,22 +352,23 @@ impl cellswarm_mqtt::ByteStream for ClientStream {
     fn get_input_age(&self) -> Duration {
         get_input_age(self.as_raw_fd())
     }
+
+    fn get_max_input_age(&self, is_last_byte: bool) -> Duration {
+        match &self.transport.get_ref().0 {
+            Either::Left(socket) => socket.get_max_input_age(is_last_byte),
+            Either::Right(stream) => {
+                let (socket, session) = stream.get_ref();
+                // The session wants to read once it holds no decrypted input.
+                socket.get_max_input_age(is_last_byte && session.wants_read())
+            }
+        }
+    }
 }
 
 impl AsRawFd for ClientStream {
     fn as_raw_fd(&self) -> RawFd {
         self.transport.get_ref().as_raw_fd()
     }
-}
-
-/// Returns the time since the kernel last received data on `socket`, or zero if that is unknown.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub fn get_input_age(socket: RawFd) -> Duration {
-    #[cfg(target_os = "linux")]
-    if let Some(age) = cellswarm_api::tcp::read_input_age(&socket) {
-        return age;
-    }
-    Duration::ZERO
 }
 
 impl AsyncRead for ClientStream {

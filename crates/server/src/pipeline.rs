@@ -27,8 +27,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use crate::http::{create_deadline, to_status_code};
-use crate::listener::get_input_age;
 use crate::state::ServerState;
+use crate::timed_socket::get_input_age;
 
 const READ_BUFFER_BYTES: usize = 2 << 10;
 /// A connection may use this much in each direction without reserving any of its budget.

@@ -17,6 +17,7 @@ use crate::NodeSettings;
 use crate::call_slots::CallSlots;
 use crate::listener::ConnectionLimit;
 use crate::metrics::HttpMetrics;
+use crate::stall_monitor::StallMonitor;
 use crate::tls::{HandshakeThrottle, TlsServer};
 
 pub struct ServerState {
@@ -27,6 +28,7 @@ pub struct ServerState {
     pub handshake_throttle: HandshakeThrottle,
     pub connection_limit: ConnectionLimit,
     pub call_slots: CallSlots,
+    pub stall_monitor: Arc<StallMonitor>,
     pub connection_tasks: TaskTracker,
     /// Cancelled when the node starts to stop. Connections then finish their requests and close.
     pub shutdown: CancellationToken,
@@ -48,6 +50,7 @@ impl ServerState {
             handshake_throttle: HandshakeThrottle::default(),
             call_slots: CallSlots::new(connection_limit.max_connections),
             connection_limit,
+            stall_monitor: Arc::new(StallMonitor::new(Instant::now())),
             connection_tasks: TaskTracker::new(),
             shutdown,
             host_names: Mutex::default(),

@@ -980,12 +980,12 @@ fn create_superseded_reason(has_other_calls: bool) -> DropReason {
     }
 }
 
-/// The Message Expiry Interval includes the time for which `publish` is known to have been in the socket.
+/// The Message Expiry Interval includes the time for which `publish` may have been in the socket.
 fn create_expiry(link: &Link, publish: &Publish) -> Option<Box<Expiry>> {
     let interval_seconds = publish.properties.as_ref()?.message_expiry_interval?;
     let now = link.session.server.control.node().read_clock().get_instant();
     Some(Box::new(Expiry {
-        start: now.subtract_ms(link.packets.get_input_age().as_millis() as u64),
+        start: now.subtract_ms(link.packets.get_max_packet_age().as_millis() as u64),
         lifetime_ms: u64::from(interval_seconds.get()) * 1000,
     }))
 }

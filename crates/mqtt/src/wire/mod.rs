@@ -7,6 +7,7 @@
 
 mod close_reason;
 mod version_3;
+mod zero_expiry;
 
 use std::future::poll_fn;
 use std::num::NonZeroU16;
@@ -25,6 +26,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::{Decoder, Encoder};
 use tokio_util::io::poll_read_buf;
 use version_3::{downgrade_packet, has_reserved_options, upgrade_packet};
+use zero_expiry::replace_zero_expiry;
 
 /// Fits a payload of 64 KiB with its topic and properties.
 pub const MAX_PACKET_BYTES: usize = 65 << 10;
@@ -47,12 +49,19 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {
     /// Returns the time since the kernel last received data, or zero if that is unknown.
     fn get_input_age(&self) -> Duration;
 
+    /// Returns an upper bound of the age of a byte of the latest read, or of its last byte.
+    fn get_max_input_age(&self, is_last_byte: bool) -> Duration;
+
     /// Until this call, the listener may cancel the connection's task.
     fn record_authentication(&self) {}
 }
 
 impl ByteStream for tokio::io::Empty {
     fn get_input_age(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn get_max_input_age(&self, _: bool) -> Duration {
         Duration::ZERO
     }
 }
@@ -68,17 +77,11 @@ pub struct FixedHeader {
 impl FixedHeader {
     /// Returns `None` if `bytes` ends within the header.
     fn parse(bytes: &[u8]) -> Result<Option<Self>, DecodeError> {
-        let mut body_bytes = 0;
-        for index in 0..4 {
-            let Some(&byte) = bytes.get(index + 1) else { return Ok(None) };
-            body_bytes |= usize::from(byte & 0x7f) << (7 * index);
-            if byte & 0x80 == 0 {
-                let header_bytes = index + 2;
-                let packet_bytes = header_bytes + body_bytes;
-                return Ok(Some(Self { first_byte: bytes[0], header_bytes, packet_bytes }));
-            }
-        }
-        Err(DecodeError::InvalidLength)
+        let Some((&first_byte, remainder)) = bytes.split_first() else { return Ok(None) };
+        Ok(parse_length(remainder)?.map(|(length_bytes, body_bytes)| {
+            let header_bytes = 1 + length_bytes;
+            Self { first_byte, header_bytes, packet_bytes: header_bytes + body_bytes }
+        }))
     }
 
     pub fn is_publish(self) -> bool {
@@ -108,6 +111,20 @@ impl FixedHeader {
         }
         Err(DecodeError::MaxSizeExceeded { size: self.packet_bytes as u32, max: max_bytes as u32 })
     }
+}
+
+/// Returns the size and the value of the variable-length integer that starts `bytes`, or `None` if
+/// `bytes` ends within it.
+fn parse_length(bytes: &[u8]) -> Result<Option<(usize, usize)>, DecodeError> {
+    let mut length = 0;
+    for index in 0..4 {
+        let Some(&byte) = bytes.get(index) else { return Ok(None) };
+        length |= usize::from(byte & 0x7f) << (7 * index);
+        if byte & 0x80 == 0 {
+            return Ok(Some((index + 1, length)));
+        }
+    }
+    Err(DecodeError::InvalidLength)
 }
 
 enum Codec {
@@ -162,6 +179,11 @@ impl PacketStream {
 
     pub fn get_input_age(&self) -> Duration {
         self.stream.get_input_age()
+    }
+
+    /// Returns an upper bound of the time since the latest decoded packet reached the socket.
+    pub fn get_max_packet_age(&self) -> Duration {
+        self.stream.get_max_input_age(self.received.is_empty())
     }
 
     pub fn has_write_failed(&self) -> bool {
@@ -349,7 +371,10 @@ impl PacketStream {
         frame.extend_from_slice(&self.received[..header.packet_bytes]);
         self.received.advance(header.packet_bytes);
         let packet = match &mut self.codec {
-            Codec::Version5(codec) => codec.decode(&mut frame)?.map(|(packet, _)| packet),
+            Codec::Version5(codec) => {
+                replace_zero_expiry(header, &mut frame[header.header_bytes..]);
+                codec.decode(&mut frame)?.map(|(packet, _)| packet)
+            }
             Codec::Version3(_)
                 if header.first_byte >> 4 == SUBSCRIBE_TYPE
                     && has_reserved_options(&frame[header.header_bytes..]) =>

@@ -26,8 +26,9 @@ use super::body::DrainingBody;
 use super::extractors::{RequestAge, RequestOwner, RequestSocket};
 use super::response_budget::reserve_response;
 use super::{ApiError, ApiResult};
-use crate::listener::{Admission, ClientStream, accept_connections, get_input_age};
+use crate::listener::{Admission, ClientStream, accept_connections};
 use crate::state::ServerState;
+use crate::timed_socket::get_input_age;
 
 /// Limits the idle time before a request plus the time to receive its headers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
