@@ -3,7 +3,7 @@
 use cellswarm_client::{CellName, Client, ClientConfig, ClientError, ErrorCode, Message, Reply};
 use serde::Deserialize;
 
-use crate::{Failure, StateLayout, StateSize, Target, Workload};
+use crate::{Failure, StateLayout, StateSize, Target, Workload, format_type_name};
 
 const SMALL_VALUE_BYTES: usize = 128;
 
@@ -68,6 +68,7 @@ impl CounterMethods for BlobMethods {
 pub struct SwarmTarget<M> {
     methods: M,
     name_prefix: String,
+    type_count: u64,
     /// One client per sender. They share their connections.
     senders: Vec<Client>,
 }
@@ -83,11 +84,17 @@ impl<M: CounterMethods> SwarmTarget<M> {
         let cell_cache_capacity = workload.cells.clone().count();
         let client = Client::new(ClientConfig { cell_cache_capacity, ..config })?;
         let senders = (0..workload.hot_sender_count).map(|_| client.with_new_sender()).collect();
-        Ok(Self { methods, name_prefix: name_prefix.to_owned(), senders })
+        Ok(Self {
+            methods,
+            name_prefix: name_prefix.to_owned(),
+            type_count: workload.type_count,
+            senders,
+        })
     }
 
     fn build_cell_name(&self, cell_number: u64) -> CellName {
-        CellName::new(M::TYPE_NAME, &format!("{}-{cell_number}", self.name_prefix))
+        let type_name = format_type_name(M::TYPE_NAME, cell_number, self.type_count);
+        CellName::new(&type_name, &format!("{}-{cell_number}", self.name_prefix))
             .expect("the constructor validates the prefix")
     }
 }

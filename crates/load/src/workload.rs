@@ -1,5 +1,6 @@
 //! The description of the cells, their state and the traffic to them.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
@@ -26,6 +27,9 @@ pub struct Workload {
     pub hot_fraction: f64,
     /// The number of senders to the first cell. The other cells have one sender.
     pub hot_sender_count: usize,
+    /// The cells take this many copies of their type in turn.
+    #[serde(skip)]
+    pub type_count: u64,
     /// The first cell's Zipf rank, from 0, and the distance between the ranks of consecutive cells.
     /// With these, several generators share one ranking.
     #[serde(skip)]
@@ -57,6 +61,7 @@ impl Workload {
             zipf_exponent: 0.0,
             hot_fraction: 0.0,
             hot_sender_count: 1,
+            type_count: 1,
             rank_progression: (0, 1),
             senders_per_share: 0.0,
             read_fraction: 0.0,
@@ -87,6 +92,7 @@ impl Workload {
             ("Zipf exponent", self.zipf_exponent, 0.0..=4.0),
             ("hot fraction", self.hot_fraction, 0.0..=1.0),
             ("hot sender count", self.hot_sender_count as f64, 1.0..=100_000.0),
+            ("type count", self.type_count as f64, 1.0..=1000.0),
             ("read fraction", self.read_fraction, 0.0..=1.0),
             ("duplicate fraction", self.duplicate_fraction, 0.0..=1.0),
             ("burst factor", self.burst_factor, 1.0..=1.0 / BURST_DUTY_CYCLE),
@@ -101,6 +107,14 @@ impl Workload {
             );
         }
         Ok(())
+    }
+}
+
+/// Returns the name of the copy of `type_name` that the cell has, among `type_count` copies.
+pub fn format_type_name(type_name: &str, cell_number: u64, type_count: u64) -> Cow<'_, str> {
+    match cell_number % type_count {
+        0 => type_name.into(),
+        index => format!("{type_name}-{index}").into(),
     }
 }
 

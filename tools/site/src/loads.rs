@@ -10,7 +10,8 @@ use cellswarm_board::{NetworkLayout, get_board_address};
 use cellswarm_client::{CellName, ClientConfig, ClientError, Reply};
 use cellswarm_load::{
     BlobMethods, CounterMethods, DeviceSettings, LoadGenerator, MethodCall, Peak, Phase,
-    PublishTrace, SensorMethods, StateSize, SwarmTarget, Workload, start_device_generator,
+    PublishTrace, SensorMethods, StateSize, SwarmTarget, Workload, format_type_name,
+    start_device_generator,
 };
 
 use crate::boards::MQTT_PORT;
@@ -56,6 +57,11 @@ impl CounterMethods for SlowMethods {
 
 impl Load {
     pub fn validate(&self) -> Result<()> {
+        self.build_workload(0..self.cell_count).validate()?;
+        ensure!(
+            self.type_count == 1 || (self.devices_per_board > 0 && self.slow_iterations.is_none()),
+            "type_count requires the device path"
+        );
         self.build_cell_name(u64::MAX)?;
         self.get_state_size()?;
         ensure!(
@@ -67,7 +73,7 @@ impl Load {
             self.max_device_rate.is_none_or(|rate| rate >= 1.0),
             "max_device_rate must be at least 1"
         );
-        self.build_workload(0..self.cell_count).validate()
+        Ok(())
     }
 
     pub fn build_cell_name(&self, cell_number: u64) -> Result<CellName> {
@@ -76,7 +82,8 @@ impl Load {
             None if self.devices_per_board > 0 => SensorMethods::TYPE_NAME,
             None => BlobMethods::TYPE_NAME,
         };
-        Ok(CellName::new(type_name, &format!("{}-{cell_number}", self.name))?)
+        let type_name = format_type_name(type_name, cell_number, self.type_count);
+        Ok(CellName::new(&type_name, &format!("{}-{cell_number}", self.name))?)
     }
 
     /// Returns the cell numbers to which this machine sends.
@@ -106,6 +113,7 @@ impl Load {
             use_gateways: self.use_gateways,
             use_message_ids: self.use_message_ids,
             http_sender_count: self.http_sender_count,
+            device_lifetime: self.device_lifetime_seconds.map(u64::from).map(Duration::from_secs),
             ..DeviceSettings::new(addresses, devices, config.token.clone())
         }
     }
@@ -120,6 +128,7 @@ impl Load {
             zipf_exponent: self.zipf_exponent,
             hot_fraction: self.hot_fraction,
             hot_sender_count: self.hot_sender_count,
+            type_count: self.type_count,
             read_fraction: self.read_fraction,
             duplicate_fraction: self.duplicate_fraction,
             burst_factor: self.burst_factor,

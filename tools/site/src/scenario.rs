@@ -140,6 +140,10 @@ pub struct Load {
     pub use_gateways: bool,
     pub use_message_ids: bool,
     pub http_sender_count: usize,
+    /// Each device is replaced after this time by one with a new connection and sender.
+    pub device_lifetime_seconds: Option<u32>,
+    /// On the device path, the cells take this many copies of their type in turn.
+    pub type_count: u64,
     /// Replaces `rate` with the highest goodput that a search from it finds before the run.
     pub measures_capacity: bool,
 }
@@ -171,6 +175,8 @@ impl Default for Load {
             use_gateways: false,
             use_message_ids: false,
             http_sender_count: 0,
+            device_lifetime_seconds: None,
+            type_count: 1,
             measures_capacity: false,
         }
     }

@@ -8,7 +8,7 @@ use cellswarm_client::api::InitRequest;
 use cellswarm_client::{Client, ClientConfig, Protocol};
 use cellswarm_examples::{BLOB, FAULTY};
 use cellswarm_launcher::SwarmSetup;
-use cellswarm_load::{CounterMethods, SENSOR_SOURCE, SensorMethods};
+use cellswarm_load::{CounterMethods, SENSOR_SOURCE, SensorMethods, format_type_name};
 use futures_util::future::try_join_all;
 
 use crate::boards::{NodePaths, format_board_url};
@@ -19,6 +19,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 pub async fn initialize_swarm(
     paths: &NodePaths<'_>,
     layout: &NetworkLayout,
+    sensor_type_count: u64,
 ) -> Result<ClientConfig> {
     let setup = SwarmSetup { binary: paths.binary, key_file: paths.key_file };
     let mut config = ClientConfig::new((0..layout.board_count).map(format_board_url), "");
@@ -34,13 +35,23 @@ pub async fn initialize_swarm(
         result.with_context(|| format!("board {index} is not ready"))
     }))
     .await?;
-    deploy_types(&create_board_client(&config, 0, STARTUP_TIMEOUT)?, layout).await?;
+    let client = create_board_client(&config, 0, STARTUP_TIMEOUT)?;
+    deploy_types(&client, layout, sensor_type_count).await?;
     Ok(config)
 }
 
 /// The first machine deploys the types, and the others wait for them.
-async fn deploy_types(client: &Client, layout: &NetworkLayout) -> Result<()> {
-    let types = [("blob", BLOB), ("faulty", FAULTY), (SensorMethods::TYPE_NAME, SENSOR_SOURCE)];
+async fn deploy_types(
+    client: &Client,
+    layout: &NetworkLayout,
+    sensor_type_count: u64,
+) -> Result<()> {
+    let sensor_names = Vec::from_iter(
+        (0..sensor_type_count)
+            .map(|index| format_type_name(SensorMethods::TYPE_NAME, index, sensor_type_count)),
+    );
+    let mut types = vec![("blob", BLOB), ("faulty", FAULTY)];
+    types.extend(sensor_names.iter().map(|name| (&**name, SENSOR_SOURCE)));
     if layout.machine_index == 0 {
         client.deploy_missing_types(&types).await.context("cannot deploy the cell types")?;
     }

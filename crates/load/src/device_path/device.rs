@@ -77,7 +77,10 @@ impl DeviceGroup {
 struct Device {
     settings: Arc<DeviceSettings>,
     group: Rc<DeviceGroup>,
-    client_id: String,
+    /// Names the MQTT client and the sender of its messages.
+    id: u64,
+    last_sequence: u64,
+    replacement_time: Option<Instant>,
     node_index: Rc<Cell<usize>>,
     requests: mpsc::Receiver<Request>,
     filters: Vec<String>,
@@ -92,10 +95,13 @@ pub(super) fn start_device(
     node_index: Rc<Cell<usize>>,
 ) -> mpsc::Sender<Request> {
     let (sender, requests) = mpsc::channel(MAX_QUEUE_LENGTH);
+    let remaining_lifetime = settings.device_lifetime.map(|time| time.mul_f64(rand::random()));
     let device = Device {
         settings,
         group,
-        client_id: format!("device-{:016x}", rand::random::<u64>()),
+        id: rand::random(),
+        last_sequence: 0,
+        replacement_time: remaining_lifetime.map(|lifetime| Instant::now() + lifetime),
         node_index,
         requests,
         filters: Vec::new(),
@@ -108,9 +114,8 @@ pub(super) fn start_device(
 
 impl Device {
     async fn run_connections(mut self) {
-        while !self.requests.is_closed()
-            && let Err(error) = self.run_connection().await
-        {
+        while !self.requests.is_closed() {
+            let Err(error) = self.run_connection().await else { continue };
             let addresses = &self.settings.addresses;
             self.group
                 .last_error
@@ -127,7 +132,8 @@ impl Device {
 
     async fn run_connection(&mut self) -> Result<()> {
         let address = self.settings.addresses[self.node_index.get()];
-        let opening = open_mqtt_stream(address, &self.settings.token, &self.client_id);
+        let client_id = format!("device-{:016x}", self.id);
+        let opening = open_mqtt_stream(address, &self.settings.token, &client_id);
         let mut stream = timeout(CONNECT_TIMEOUT, opening).await??;
         for filter in self.filters.clone() {
             stream.feed(build_subscribe(filter, self.allocate_packet_id())).await?;
@@ -152,6 +158,9 @@ impl Device {
                 last_write_time = Instant::now();
             }
             let is_waiting = is_ping_pending || !self.unacknowledged.is_empty();
+            if !is_waiting && self.try_replace_identity() {
+                return Ok(timeout(RESPONSE_TIMEOUT, stream.send(Packet::Disconnect)).await??);
+            }
             let has_capacity = self.unacknowledged.len() < max_unacknowledged_count;
             tokio::select! {
                 biased;
@@ -182,10 +191,27 @@ impl Device {
         }
     }
 
-    async fn write_request(&mut self, stream: &mut MqttStream, request: Request) -> Result<()> {
+    /// A relay is never replaced, because it would miss commands.
+    fn try_replace_identity(&mut self) -> bool {
+        let is_due = self.filters.is_empty()
+            && self.replacement_time.is_some_and(|time| time <= Instant::now());
+        if is_due {
+            (self.id, self.last_sequence) = (rand::random(), 0);
+            self.replacement_time = self.settings.device_lifetime.map(|time| Instant::now() + time);
+        }
+        is_due
+    }
+
+    async fn write_request(&mut self, stream: &mut MqttStream, mut request: Request) -> Result<()> {
         if request.queued_at.elapsed() > MAX_QUEUE_DELAY {
             let _ = request.outcome.send(Outcome::NotSent);
             return Ok(());
+        }
+        if let Action::Publish { topic, .. } = &mut request.action
+            && self.settings.use_message_ids
+        {
+            self.last_sequence += 1;
+            *topic += &format!("/probe-{:016x}/{}", self.id, self.last_sequence);
         }
         let packet_id = self.allocate_packet_id();
         let packet = self.build_packet(request.action.clone(), packet_id);

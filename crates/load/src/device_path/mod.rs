@@ -24,7 +24,7 @@ use self::device::{Action, DeviceGroup, Outcome, Request, start_device};
 use crate::thread_target::ThreadTarget;
 use crate::{
     BlobMethods, CounterMethods, Failure, LoadGenerator, MethodCall, StateLayout, SwarmTarget,
-    Target, Workload,
+    Target, Workload, format_type_name,
 };
 
 pub const SENSOR_SOURCE: &[u8] = include_bytes!("sensor.ts");
@@ -91,6 +91,8 @@ pub struct DeviceSettings {
     pub use_gateways: bool,
     /// Puts a message ID in each topic, and resends unacknowledged publishes after a reconnect.
     pub use_message_ids: bool,
+    /// Replaces each device after this time by one with a new connection, client ID and sender.
+    pub device_lifetime: Option<Duration>,
     /// How many of the first cell's senders use HTTP instead of MQTT.
     pub http_sender_count: usize,
     /// False for a broker that runs no handler, and so emits no command.
@@ -115,6 +117,7 @@ impl DeviceSettings {
             use_qos_0: false,
             use_gateways: false,
             use_message_ids: false,
+            device_lifetime: None,
             http_sender_count: 0,
             has_relays: true,
             traces: None,
@@ -164,7 +167,7 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
                 )
             })
             .transpose()?;
-        let topic_prefix = format!("cells/{}/{name_prefix}-", SensorMethods::TYPE_NAME);
+        let (name_prefix, type_count) = (name_prefix.to_owned(), workload.type_count);
         let settings = settings.clone();
         Ok(move || {
             let group = Rc::<DeviceGroup>::default();
@@ -173,14 +176,13 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
             let devices = node_indices.map(Cell::new).map(Rc::new).map(|node_index| DeviceHandle {
                 requests: start_device(settings.clone(), group.clone(), node_index.clone()),
                 node_index,
-                sender_id: rand::random(),
-                last_sequence: Cell::new(0),
             });
             DeviceTarget {
                 cells,
                 http_cells,
                 methods,
-                topic_prefix,
+                name_prefix,
+                type_count,
                 devices: devices.collect(),
                 settings,
                 group,
@@ -193,16 +195,14 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
 struct DeviceHandle {
     requests: mpsc::Sender<Request>,
     node_index: Rc<Cell<usize>>,
-    sender_id: u64,
-    last_sequence: Cell<u64>,
 }
 
 struct DeviceTarget<T> {
     cells: T,
     http_cells: Option<ThreadTarget<T>>,
     methods: SensorMethods,
-    /// The part of a topic that precedes the cell number.
-    topic_prefix: String,
+    name_prefix: String,
+    type_count: u64,
     devices: Vec<DeviceHandle>,
     settings: Arc<DeviceSettings>,
     group: Rc<DeviceGroup>,
@@ -227,11 +227,16 @@ impl<T> DeviceTarget<T> {
         &self.devices[(cell_number as usize / self.thread_count + offset) % self.devices.len()]
     }
 
+    fn format_cell_name(&self, cell_number: u64) -> String {
+        let type_name = format_type_name(SensorMethods::TYPE_NAME, cell_number, self.type_count);
+        format!("{type_name}/{}-{cell_number}", self.name_prefix)
+    }
+
     async fn subscribe_relay(&self, cell_number: u64) -> Result<(), Failure> {
         if !self.settings.has_relays {
             return Ok(());
         }
-        let filter = format!("{}{cell_number}/events/relay", self.topic_prefix);
+        let filter = format!("cells/{}/events/relay", self.format_cell_name(cell_number));
         self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await
     }
 
@@ -240,17 +245,13 @@ impl<T> DeviceTarget<T> {
         let time_ms = relay_log.borrow().get_time_ms();
         let (method, payload) =
             self.methods.format_reading(cell_number, probe, temperature, time_ms);
-        let mut topic = format!("{}{cell_number}/{method}", self.topic_prefix);
+        let cell_name = self.format_cell_name(cell_number);
+        let topic = format!("cells/{cell_name}/{method}");
         let trace = self.settings.traces.as_ref().and_then(|traces| {
-            let (_, instance_name) = topic.rsplit_once('/')?.0.rsplit_once('/')?;
-            let cell = CellName::new(SensorMethods::TYPE_NAME, instance_name).ok()?;
+            let cell: CellName = cell_name.parse().ok()?;
             Some((traces, compute_trace_id(cell.id(), payload.as_bytes())?, SystemTime::now()))
         });
         let device = self.get_device(cell_number, 1 + probe);
-        if self.settings.use_message_ids {
-            device.last_sequence.update(|sequence| sequence + 1);
-            topic += &format!("/probe-{:016x}/{}", device.sender_id, device.last_sequence.get());
-        }
         self.run_action(device, Action::Publish { topic, payload }).await?;
         if let Some((traces, trace_id, published_at)) = trace {
             let _ = traces.send(PublishTrace {

@@ -155,6 +155,7 @@ impl Arguments {
             zipf_exponent: if traffic.distribution == Distribution::Zipf { 0.99 } else { 0.0 },
             hot_fraction: traffic.hot_fraction,
             hot_sender_count: if traffic.hot_fraction > 0.0 { traffic.hot_sender_count } else { 1 },
+            type_count: 1,
             rank_progression: (0, 1),
             senders_per_share: 0.0,
             read_fraction: traffic.read_fraction,
