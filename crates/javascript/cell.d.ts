@@ -5,8 +5,10 @@
 // - `readOnly` (optional): the names of the methods that change nothing. They need no disk write.
 // - `textPayload` (optional): the names of the methods that receive their payload as a string,
 //   such as `ON`, instead of parsed JSON. The JSON string `"ON"` gives the same.
-// - `migrate` (optional): `(cell: Cell, sourceDeployment: number) => void`. It runs before the
-//   first method after an upgrade, in the same transaction.
+// - `migrate` (optional): `(cell: Cell, sourceDeployment: number, storedVersion: number) => void`.
+//   It runs before the first method after an upgrade, in the same transaction.
+// - `stateVersion` (optional): an integer that names the format of the state. It is stored with the
+//   state, and `migrate` receives the stored one, or 0. Unlike a deployment, it is equal on all sites.
 
 /* eslint-disable @typescript-eslint/no-explicit-any -- state values have no static type */
 

@@ -79,6 +79,20 @@ pub struct RestoreQuery {
     pub source_time: u64,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct StateRestorationQuery {
+    /// The number of the deployment that last wrote the state, or 0 if it needs no migration.
+    pub state_deployment: u32,
+    /// The `stateVersion` of the state.
+    pub state_version: u32,
+    /// The hash of that deployment's module. State of the current module needs no migration.
+    pub module_hash: Option<String>,
+    /// Proceeds although one-shot timers or sends are pending.
+    pub force: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RestoredType {
     /// A revision of the catalog that has the type.

@@ -70,6 +70,7 @@ pub const MODULE: &str = "/v1/modules/{type}";
 pub const VALUE: &str = "/v1/values/{type}/{name}";
 /// `DELETE` resumes the timers and sends of a restored cell.
 pub const VALUE_SNAPSHOT: &str = "/v1/values/{type}/{name}/snapshot";
+pub const VALUE_STATE: &str = "/v1/values/{type}/{name}/state";
 pub const VALUE_SUSPENSION: &str = "/v1/values/{type}/{name}/suspension";
 /// `PUT` with [`crate::ModeSetting`] returns the same.
 pub const MEMBER_MODE: &str = "/v1/members/{name}/mode";

@@ -59,6 +59,16 @@ impl ConnectionArguments {
         Ok(ClientConfig { timeout: self.timeout, tls, ..ClientConfig::new(urls, token) })
     }
 
+    /// Returns `None` if a URL and a token, or the dev cluster, select the swarm.
+    pub fn find_context_name(&self) -> Result<Option<String>> {
+        Ok(match &self.context {
+            _ if !self.urls.is_empty() && self.token.is_some() => None,
+            Some(name) => Some(name.clone()),
+            None if Path::new(DEFAULT_DATA_DIRECTORY).join(CLUSTER_FILE_NAME).exists() => None,
+            None => ContextFile::load()?.default,
+        })
+    }
+
     /// Returns the URLs and token. Flags override the stored context.
     fn resolve_context(&self) -> Result<Context> {
         if let (false, Some(token)) = (self.urls.is_empty(), &self.token) {

@@ -1,6 +1,7 @@
 //! The `cellswarm` binary: parses the command line and runs one command.
 
 mod allocator;
+mod backup_cells;
 mod backup_file;
 mod cell_selection;
 mod commands;

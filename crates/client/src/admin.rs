@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
     CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, FailingCellList,
-    FailingCellQuery, MemberList, StateList, StateQuery, TypeList, headers,
+    FailingCellQuery, MemberList, StateList, StateQuery, StateRestorationQuery, TypeList, headers,
 };
 use cellswarm_types::{CellName, ErrorCode};
 use hyper::Method;
@@ -159,9 +159,32 @@ impl Client {
             Err(error) if error.get_code() == ErrorCode::UnknownType => 0,
             result => result?,
         };
+        self.send_write(cell, version, method, &path, Bytes::new()).await
+    }
+
+    /// Replaces the state of `cell`, once. `value` is the cell's value in a backup.
+    pub async fn restore_state(
+        &self,
+        cell: &CellName,
+        value: Bytes,
+        query: &StateRestorationQuery,
+    ) -> Result<CellVersion, ClientError> {
+        let path = append_query(&format_cell_path(paths::VALUE_STATE, cell), query);
+        self.send_write(cell, self.get_version(cell).await?, Method::PUT, &path, value).await
+    }
+
+    /// Sends a request with a message ID. `cell` has reached `version`.
+    async fn send_write(
+        &self,
+        cell: &CellName,
+        version: u64,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<CellVersion, ClientError> {
         let identity = Identity::Assigned(self.sender.lease_sequence(cell.id(), version));
         let add_headers = |request| add_id_headers(request, &identity);
-        parse_json(&self.send_request(method, &path, Bytes::new(), add_headers).await?)
+        parse_json(&self.send_request(method, path, body, add_headers).await?)
     }
 
     /// Sends `GET path`, and returns the response body.

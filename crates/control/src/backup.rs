@@ -414,7 +414,8 @@ impl Control {
         match self.find_first_cell(query, deadline).await? {
             None => Ok(()),
             Some(cell) => Err(ErrorCode::Conflict.with_message(format!(
-                "the swarm has user cells, such as {cell}; restore into a new swarm"
+                "the swarm has user cells, such as {cell}; restore into a new swarm, or put chosen \
+                 cells back with --cell"
             ))),
         }
     }

@@ -51,6 +51,7 @@ pub struct ModuleDescription {
     /// In order of name.
     pub methods: Vec<Method>,
     pub has_migration: bool,
+    pub state_version: Option<u32>,
 }
 
 /// Validates a Wasm module, or JavaScript or TypeScript source, and lists its methods.

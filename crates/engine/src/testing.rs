@@ -23,6 +23,7 @@ pub struct EngineDriver {
     pub miss_count: usize,
     cell: CellName,
     state_deployment: DeploymentNumber,
+    state_version: u32,
     run_count: u64,
     outcomes: Receiver<(u64, RunOutcome)>,
 }
@@ -45,6 +46,7 @@ impl EngineDriver {
             miss_count: 0,
             cell: CellName::new("test", "cell").expect("the name is valid"),
             state_deployment: 0,
+            state_version: 0,
             run_count: 0,
             outcomes,
         };
@@ -66,6 +68,7 @@ impl EngineDriver {
             state: self.state.clone(),
             min_deployment: 1,
             state_deployment: self.state_deployment,
+            state_version: self.state_version,
             time: 1000 * self.run_count,
             calendar: cellswarm_types::CalendarTime {
                 unix_ms: 1000 * self.run_count,
@@ -122,6 +125,7 @@ impl EngineDriver {
         }
         if let (Ok(effects), false) = (&outcome.result, is_read_only) {
             self.state_deployment = outcome.deployment;
+            self.state_version = effects.state_version.unwrap_or(self.state_version);
             effects.apply_writes(&mut self.state);
         }
         outcome

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellswarm_types::{
     CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
-    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, StateMiss, TimerSchedule, TimerSetting,
-    validate_identifier,
+    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, StateMiss, StateVersion, TimerSchedule,
+    TimerSetting, validate_identifier,
 };
 
 use crate::limits::{
@@ -23,7 +23,7 @@ use crate::random::RandomSequence;
 use crate::state::{KeyList, StateOverlay};
 
 /// Calling order: `new`; the migration hook, if [`Self::get_migration_source`] returns a
-/// deployment; [`Self::begin_method`]; the method; [`Self::finish`].
+/// deployment; [`Self::declare_state_version`], if the code has one; [`Self::begin_method`]; the method; [`Self::finish`].
 pub struct Transaction {
     invocation: Invocation,
     deployment: DeploymentNumber,
@@ -70,6 +70,18 @@ impl Transaction {
     /// Returns the deployment that wrote the state, if it is earlier than the one that runs.
     pub fn get_migration_source(&self) -> Option<DeploymentNumber> {
         self.invocation.get_migration_source(self.deployment)
+    }
+
+    pub fn get_state_version(&self) -> StateVersion {
+        self.invocation.state_version
+    }
+
+    /// Stores the `version` of the running code. A lower one is stored only if the migration hook has
+    /// changed the state. Otherwise a rollback and the next upgrade would convert the state twice.
+    pub fn declare_state_version(&mut self, version: StateVersion) {
+        if version > self.invocation.state_version || self.state.has_writes() {
+            self.effects.state_version = Some(version);
+        }
     }
 
     /// Ends the migration phase, in which even a read-only run may write.

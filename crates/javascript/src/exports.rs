@@ -22,6 +22,7 @@ pub struct Exports {
     /// The position of each of `methods`. A bound or native function has none.
     pub positions: Vec<Option<FunctionPosition>>,
     pub migration_hook: Option<ImageValue>,
+    pub state_version: Option<u32>,
 }
 
 pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
@@ -54,7 +55,21 @@ pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
         methods: methods.collect(),
         positions,
         migration_hook: migration_hook.map(|hook| ImageValue::new(&hook)),
+        state_version: read_state_version(namespace)?,
     })
+}
+
+fn read_state_version(namespace: &Object) -> rquickjs::Result<Option<u32>> {
+    let value: Value = namespace.get("stateVersion")?;
+    match value.as_number() {
+        None if value.is_undefined() => Ok(None),
+        Some(number) if f64::from(number as u32) == number => Ok(Some(number as u32)),
+        _ => {
+            let (limit, text) = (u32::MAX, format_value(&value)?);
+            let message = format!("stateVersion must be an integer from 0 to {limit}: {text}");
+            Err(Exception::throw_type(namespace.ctx(), &message))
+        }
+    }
 }
 
 fn read_position(function: &Function) -> Option<FunctionPosition> {

@@ -295,12 +295,16 @@ impl<'js> RawValue<'js> {
     }
 
     #[inline]
-    pub fn call_function(&self, this: &Self, arguments: [&Self; 2]) -> Result<Self, Thrown> {
+    pub fn call_function<const COUNT: usize>(
+        &self,
+        this: &Self,
+        arguments: [&Self; COUNT],
+    ) -> Result<Self, Thrown> {
         let (context, mut arguments) =
             (self.context.0.as_ptr(), arguments.map(|argument| argument.value));
         // SAFETY: all values are alive, and the call consumes none.
         self.context.take_result(unsafe {
-            qjs::JS_Call(context, self.value, this.value, 2, arguments.as_mut_ptr())
+            qjs::JS_Call(context, self.value, this.value, COUNT as _, arguments.as_mut_ptr())
         })
     }
 

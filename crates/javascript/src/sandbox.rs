@@ -118,6 +118,7 @@ impl Sandbox {
             language: Language::JavaScript,
             methods: self.exports.methods.iter().map(|(method, _)| method.clone()).collect(),
             has_migration: self.exports.migration_hook.is_some(),
+            state_version: self.exports.state_version,
         };
         (description, self.exports.positions.clone())
     }
@@ -175,7 +176,12 @@ impl Sandbox {
         if let Some((hook, source)) = self.exports.migration_hook.as_ref().zip(migration_source) {
             let (this, source) =
                 (cell.context.create_undefined(), cell.context.create_number(source.into()));
-            settle_value(borrow_value(hook).call_function(&this, [&cell, &source])?.into_value())?;
+            let version = cell.context.create_number(task.state_version.into());
+            let result = borrow_value(hook).call_function(&this, [&cell, &source, &version])?;
+            settle_value(result.into_value())?;
+        }
+        if let Some(version) = self.exports.state_version.filter(|&own| own != task.state_version) {
+            send_command(context, &self.state, Command::DeclareStateVersion(version))?;
         }
         send_command(
             context,

@@ -50,6 +50,7 @@ fn count_payload_bytes(request: &Request) -> usize {
         Operation::Call { payload, .. } => payload.len(),
         Operation::Send(send) => send.content.payload.len(),
         Operation::Import { value, .. } => value.len(),
+        Operation::RestoreState(restoration) => restoration.state.len(),
         Operation::Transact { conditions, writes } => conditions
             .iter()
             .chain(writes)

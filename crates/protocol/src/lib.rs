@@ -37,6 +37,7 @@ mod subscription;
 mod takeover;
 mod transitions;
 
+pub use cell::backup_contents::BackupContents;
 pub use cell::directory::{insert_directory_entry, list_directory_entries};
 pub use cell::restoration::{get_observed_time, record_recovery_gap};
 pub use delivery::create_overload_error;

@@ -3,7 +3,25 @@
 pub use crate::host::run_entry_point;
 use crate::{Cell, Decode, Encode, Error, Result, host};
 
-pub type MigrationHook = fn(&mut Cell, u32) -> Result;
+/// Receives the deployment that last wrote the state, and the state's version.
+pub type MigrationEntry = fn(u32, u32) -> Result;
+
+/// A function with the deployment, or with the deployment and the version, after its cell.
+pub trait MigrationHook<const ARGUMENT_COUNT: usize> {
+    fn call_hook(self, source_deployment: u32, stored_version: u32) -> Result;
+}
+
+impl<F: FnOnce(&mut Cell, u32) -> Result> MigrationHook<2> for F {
+    fn call_hook(self, source_deployment: u32, _: u32) -> Result {
+        self(&mut Cell(()), source_deployment)
+    }
+}
+
+impl<F: FnOnce(&mut Cell, u32, u32) -> Result> MigrationHook<3> for F {
+    fn call_hook(self, source_deployment: u32, stored_version: u32) -> Result {
+        self(&mut Cell(()), source_deployment, stored_version)
+    }
+}
 
 pub struct Method {
     pub name: &'static str,
@@ -14,7 +32,8 @@ pub struct Method {
 /// The methods of a type, as the test harness calls them.
 pub struct CellType {
     pub methods: &'static [Method],
-    pub migration_hook: Option<MigrationHook>,
+    pub migration_hook: Option<MigrationEntry>,
+    pub state_version: Option<u32>,
 }
 
 /// Decodes `payload`, calls `handler` and passes its encoded reply to the host.
@@ -28,8 +47,12 @@ pub fn call_method<'a, P: Decode<'a>, R: Encode>(
     Ok(())
 }
 
-pub fn call_migration_hook(hook: MigrationHook, source_deployment: u32) -> Result {
-    hook(&mut Cell(()), source_deployment).map_err(|error| {
+pub fn call_migration_hook<const ARGUMENT_COUNT: usize>(
+    hook: impl MigrationHook<ARGUMENT_COUNT>,
+    source_deployment: u32,
+    stored_version: u32,
+) -> Result {
+    hook.call_hook(source_deployment, stored_version).map_err(|error| {
         Error::new(format!("migration from deployment {source_deployment} failed: {error}"))
     })
 }
@@ -38,17 +61,20 @@ pub fn call_migration_hook(hook: MigrationHook, source_deployment: u32) -> Resul
 pub use crate::host::read_payload;
 
 /// Exports functions as the methods of a cell type, and defines `CELL_TYPE` for
-/// [`TestCell`](crate::testing::TestCell). `read_only` and `migrate` are optional.
+/// [`TestCell`](crate::testing::TestCell). All keys but `methods` are optional.
 ///
 /// - `methods`: functions `fn(&mut Cell, Payload) -> Result<Reply>`.
 /// - `read_only`: functions `fn(&Cell, Payload) -> Result<Reply>`. They need no disk write.
-/// - `migrate`: a function `fn(&mut Cell, u32) -> Result`. It runs before the first method after
-///   an upgrade, in the same transaction, and receives the deployment that last wrote the state.
+/// - `state_version`: a decimal integer that names the format of the state, and is stored with it.
+/// - `migrate`: a function `fn(&mut Cell, u32, u32) -> Result`. It runs before the first method after
+///   an upgrade, in the same transaction. It receives the deployment that last wrote the state, and
+///   the stored version or 0. The last parameter is optional.
 #[macro_export]
 macro_rules! export_cell {
     (
         methods: [$($method:ident),* $(,)?]
         $(, read_only: [$($read_only_method:ident),* $(,)?])?
+        $(, state_version: $version:literal)?
         $(, migrate: $hook:path)? $(,)?
     ) => {
         #[cfg(not(target_arch = "wasm32"))]
@@ -57,12 +83,22 @@ macro_rules! export_cell {
                 $($crate::export_cell!(@describe $method, false),)*
                 $($($crate::export_cell!(@describe $read_only_method, true),)*)?
             ],
-            migration_hook: [$($hook as $crate::export::MigrationHook)?].first().copied(),
+            migration_hook: [$(
+                (|source, version| $crate::export::call_migration_hook($hook, source, version))
+                    as $crate::export::MigrationEntry
+            )?]
+            .first()
+            .copied(),
+            state_version: [$($version)?].first().copied(),
         };
         $($crate::export_cell!(@export $method, "call:");)*
         $($($crate::export_cell!(@export $read_only_method, "read:");)*)?
-        $($crate::export_cell!(@entry_point "migrate", |source_deployment| {
-            $crate::export::call_migration_hook($hook, source_deployment)
+        $($crate::export_cell!(@entry_point "migrate", |source, version| {
+            $crate::export::call_migration_hook($hook, source, version)
+        });)?
+        $($crate::export_cell!(@entry_point concat!("state-version:", $version), |_unused| {
+            let _: u32 = $version;
+            Ok(())
         });)?
     };
     (@describe $method:ident, $is_read_only:literal) => {
@@ -80,11 +116,11 @@ macro_rules! export_cell {
     (@call $method:ident, $bytes:expr) => {
         $crate::export::call_method($bytes, |cell, payload| $method(cell, payload))
     };
-    (@entry_point $name:expr, |$argument:ident| $body:block) => {
+    (@entry_point $name:expr, |$($argument:ident),+| $body:block) => {
         #[cfg(target_arch = "wasm32")]
         const _: () = {
             #[unsafe(export_name = $name)]
-            extern "C" fn enter_cell($argument: u32) {
+            extern "C" fn enter_cell($($argument: u32),+) {
                 $crate::export::run_entry_point(|| $body);
             }
         };

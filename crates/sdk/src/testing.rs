@@ -10,7 +10,7 @@ use cellswarm_handler_api::{ManualClock, ManualOutbox, Transaction};
 pub use cellswarm_types::{CalendarTime, CellError, ErrorCode, RunKind};
 use cellswarm_types::{CellName, DeploymentNumber, Effects, Invocation, Table};
 
-use crate::export::{CellType, Method, call_migration_hook};
+use crate::export::{CellType, Method};
 use crate::{Decode, Encode, Value, host};
 
 /// A committed message to another cell.
@@ -29,6 +29,7 @@ pub struct TestCell {
     name: CellName,
     deployment: DeploymentNumber,
     state_deployment: DeploymentNumber,
+    state_version: u32,
     state: Table,
     clock: ManualClock,
     outbox: ManualOutbox,
@@ -46,6 +47,7 @@ impl TestCell {
             name: name.parse().unwrap_or_else(|error| panic!("{error}")),
             deployment: 1,
             state_deployment: 0,
+            state_version: 0,
             state: Table::default(),
             clock: ManualClock::default(),
             outbox: ManualOutbox::default(),
@@ -80,6 +82,7 @@ impl TestCell {
             is_read_only,
             min_deployment: self.deployment,
             state_deployment: self.state_deployment,
+            state_version: self.state_version,
             calendar: self.clock.calendar().clone(),
             random_seed: self.run_count,
             ..Invocation::new(self.name.clone(), method, payload.to_vec().into())
@@ -131,6 +134,7 @@ impl TestCell {
     pub fn put_state(&mut self, key: impl AsRef<[u8]>, value: &(impl Encode + ?Sized)) {
         self.state.set(key.as_ref(), Some(value.encode().into_owned().into()));
         self.state_deployment = self.deployment;
+        self.state_version = self.cell_type.state_version.unwrap_or(self.state_version);
     }
 
     /// Returns the time until the timer `name` fires, or `None` if it is not set.
@@ -146,7 +150,7 @@ impl TestCell {
 
     /// Does what `cell delete --force` does: clears the state and timers, and applies fallbacks.
     pub fn delete_cell(&mut self) {
-        (self.state, self.state_deployment) = Default::default();
+        (self.state, self.state_deployment, self.state_version) = Default::default();
         self.clock.apply_deletion();
     }
 
@@ -171,9 +175,12 @@ impl TestCell {
             Ok((method, transaction.get_migration_source()))
         });
         if let Some((hook, source)) = self.cell_type.migration_hook.zip(source) {
-            host::run_entry_point(|| call_migration_hook(hook, source));
+            host::run_entry_point(|| hook(source, self.state_version));
         }
         host::call_host(|transaction| {
+            self.cell_type
+                .state_version
+                .inspect(|&version| transaction.declare_state_version(version));
             transaction.begin_method(method.is_read_only);
             Ok(())
         });
@@ -182,6 +189,7 @@ impl TestCell {
 
     fn commit_effects(&mut self, effects: Effects) {
         self.state_deployment = self.deployment;
+        self.state_version = effects.state_version.unwrap_or(self.state_version);
         effects.apply_writes(&mut self.state);
         for event in effects.events {
             self.events.push((event.name.clone(), convert_to_value(&event.payload)));

@@ -62,3 +62,24 @@ fn timer_calls_the_method_that_it_names() {
     cell.advance_time(Duration::from_secs(1)).unwrap();
     assert_eq!(cell.get_state("value"), Some(json!(7)));
 }
+
+mod versioned {
+    use super::*;
+
+    fn convert_value(cell: &mut Cell, _source_deployment: u32, stored_version: u32) -> Result {
+        if stored_version < 2 { double_value(cell, 0) } else { Ok(()) }
+    }
+
+    export_cell! { methods: [store, store_later], read_only: [get], state_version: 2, migrate: convert_value }
+
+    #[test]
+    fn state_version_prevents_a_second_conversion() {
+        let mut cell = TestCell::new(super::CELL_TYPE, "test/cell");
+        cell.put_state("value", &21);
+        for _ in 0..2 {
+            cell.upgrade_type(CELL_TYPE);
+            cell.call("store_later", &0).unwrap();
+            assert_eq!(cell.get_state("value"), Some(json!(42)));
+        }
+    }
+}

@@ -55,6 +55,11 @@ pub enum RunCost {
     Batchable,
 }
 
+/// The number by which a type's code names the format of its state. It is 0 until one is declared.
+pub type StateVersion = u32;
+/// The [`Invocation::state_deployment`] of state that other code has written in another swarm.
+pub const FOREIGN_DEPLOYMENT: DeploymentNumber = DeploymentNumber::MAX;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invocation {
     /// Identifies a deferred run when its outcome arrives.
@@ -73,6 +78,7 @@ pub struct Invocation {
     /// The deployment that last wrote `state`, or 0. If it is earlier than the one that runs, the
     /// engine first runs the type's migration hook, in the same transaction.
     pub state_deployment: DeploymentNumber,
+    pub state_version: StateVersion,
     /// Paces the engine's quotas. Handlers read `calendar`.
     pub time: SwarmTime,
     pub calendar: CalendarTime,
@@ -96,6 +102,7 @@ impl Invocation {
             min_deployment: 0,
             min_catalog_revision: 0,
             state_deployment: 0,
+            state_version: 0,
             time: 0,
             calendar: CalendarTime::default(),
             random_seed: 0,
@@ -104,9 +111,13 @@ impl Invocation {
         }
     }
 
-    /// Returns the deployment that wrote the state, if it is earlier than `deployment`.
+    /// Returns the deployment that wrote the state, if it is earlier than `deployment`, or 0 if it
+    /// was one of another swarm.
     pub fn get_migration_source(&self, deployment: DeploymentNumber) -> Option<DeploymentNumber> {
-        (1..deployment).contains(&self.state_deployment).then_some(self.state_deployment)
+        match self.state_deployment {
+            FOREIGN_DEPLOYMENT => Some(0),
+            number => (1..deployment).contains(&number).then_some(number),
+        }
     }
 }
 
@@ -200,6 +211,8 @@ pub struct Effects {
     pub range_writes: Vec<RangeWrite>,
     /// The ID by which the engine recognizes the state after all writes.
     pub state_id: Option<ContentId>,
+    /// Replaces the stored version.
+    pub state_version: Option<StateVersion>,
     pub events: Vec<EmittedEvent>,
     pub sends: Vec<CellSend>,
     /// Pairs of timer name and new setting, applied in order. `None` cancels the timer.

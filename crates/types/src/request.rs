@@ -93,6 +93,20 @@ pub enum Operation {
     Resume,
     /// Reads, claims or updates one of the cell's consumers. Returns [`crate::ConsumerReply`].
     AccessConsumer(Box<ConsumerRequest>),
+    /// Replaces the state with that of a backup. Everything else carries on.
+    RestoreState(Box<StateRestoration>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateRestoration {
+    /// An encoded [`crate::Value`], of which only the state is read.
+    pub state: Bytes,
+    pub state_deployment: DeploymentNumber,
+    pub state_version: crate::StateVersion,
+    /// The cell runs no earlier deployment afterwards.
+    pub deployment: DeploymentNumber,
+    /// Otherwise a pending one-shot timer or send is a `conflict`.
+    pub is_forced: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +129,7 @@ impl Operation {
             Self::Call { is_read_only: false, .. }
                 | Self::Transact { .. }
                 | Self::Import { .. }
+                | Self::RestoreState(_)
                 | Self::Send(_)
         )
     }
@@ -125,6 +140,7 @@ impl Operation {
             self,
             Self::Call { is_read_only: false, .. }
                 | Self::Transact { .. }
+                | Self::RestoreState(_)
                 | Self::Delete { .. }
                 | Self::RetryTimer { .. }
                 | Self::CancelTimer { .. }

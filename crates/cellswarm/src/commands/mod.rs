@@ -16,6 +16,7 @@ mod dev;
 mod doctor;
 mod drain;
 mod errors;
+mod export;
 mod init;
 mod key;
 mod keygen;
@@ -25,6 +26,7 @@ mod node;
 mod reboot;
 mod recover;
 mod restore;
+mod restore_cells;
 mod route;
 mod status;
 mod tail;
@@ -85,8 +87,10 @@ pub enum Command {
     Reboot(reboot::Arguments),
     /// Copy every cell and type to a file
     Backup(backup::Arguments),
-    /// Load a backup into a swarm that has no user cells
+    /// Load a backup into a swarm that has no user cells, or put chosen cells back in a running one
     Restore(restore::Arguments),
+    /// Print the cells of a backup as JSON lines, without a swarm
+    Export(export::Arguments),
     /// Restart the cells that have permanently lost a majority of their replicas
     Recover(recover::Arguments),
     /// Create, list or revoke API tokens
@@ -134,6 +138,7 @@ impl Command {
             Self::Reboot(arguments) => reboot::run(arguments).await,
             Self::Backup(arguments) => backup::run(arguments).await,
             Self::Restore(arguments) => restore::run(arguments).await,
+            Self::Export(arguments) => export::run(arguments),
             Self::Recover(arguments) => recover::run(arguments).await,
             Self::Token(arguments) => token::run(arguments).await,
             Self::Route(arguments) => route::run(arguments).await,

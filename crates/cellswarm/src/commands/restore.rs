@@ -11,11 +11,12 @@ use cellswarm_api::{
 };
 use cellswarm_client::{CellName, Client, ErrorCode, Method};
 use cellswarm_control::get_observed_time;
-use cellswarm_types::{SwarmTime, Value, get_generation};
+use cellswarm_types::{CellPattern, SwarmTime, Value, get_generation};
 use futures_util::stream::{self, TryStreamExt};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
+use super::restore_cells::restore_cells;
 use crate::backup_file::{BackupReader, CellRecord, Manifest};
 use crate::progress::create_progress_bar;
 use crate::transfer::{MAX_CONCURRENT_CELLS, Pacer, TransferArguments, retry_request};
@@ -28,6 +29,12 @@ pub struct Arguments {
     /// Also restore the backup's tokens, including any that were revoked after it
     #[arg(long)]
     keep_tokens: bool,
+    /// Only put the state of the matching cells back, in a running swarm; repeatable
+    #[arg(long = "cell", value_name = "PATTERN", conflicts_with_all = ["min_generation", "keep_tokens"])]
+    patterns: Vec<CellPattern>,
+    /// With --cell: restore a cell although its one-shot timers or sends are pending
+    #[arg(long, requires = "patterns")]
+    force: bool,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -42,7 +49,11 @@ struct VerifiedBackup {
     cells_with_pending_work: Vec<CellName>,
 }
 
-pub async fn run(Arguments { min_generation, keep_tokens, transfer }: Arguments) -> Result<()> {
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { min_generation, keep_tokens, patterns, force, transfer } = arguments;
+    if !patterns.is_empty() {
+        return restore_cells(&transfer, &patterns, force).await;
+    }
     let client = transfer.create_client()?;
     let backup = BackupReader::open(&transfer.file).and_then(verify_records);
     let mut backup =

@@ -123,3 +123,25 @@ async fn checks_everything_before_the_first_change() {
         assert_refusal(text, &flags, "forbidden").await;
     }
 }
+
+#[tokio::test]
+async fn takes_variables_from_the_context_and_the_command_line() {
+    let project = Project::new();
+    let cluster = project.start_cluster().await;
+    let text =
+        "time_zone = '${zone}'\nvariables.zone = 'Asia/Tokyo'\ncontexts.farm.zone = 'Europe/Oslo'";
+    fs::write(project.get_path("site.toml"), text).unwrap();
+    let (url, token) = (cluster.nodes[0].url(), cluster.token());
+    project.run_command(&format!("context set farm --url {url} --token {token}")).await;
+    for (flags, expected_zone) in [
+        ("", "Asia/Tokyo"),
+        (" --all-contexts", "Europe/Oslo"),
+        (" --context farm --set zone=America/Lima", "America/Lima"),
+    ] {
+        project.run_command(&format!("apply site.toml{flags}")).await;
+        assert!(project.run_command("time").await.contains(expected_zone));
+    }
+    project.run_command(&format!("context set new --url {url} --token {token}")).await;
+    project.assert_failure("apply site.toml --all-contexts", "no [contexts.new]").await;
+    assert!(project.run_command("time").await.contains("America/Lima"));
+}

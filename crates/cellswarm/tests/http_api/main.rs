@@ -22,3 +22,4 @@ mod time;
 mod timers;
 mod tls;
 mod tokens;
+mod undo;

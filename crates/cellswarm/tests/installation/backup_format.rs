@@ -72,4 +72,10 @@ fn assert_restores_whole_file(swarm: &Swarm, flags: &str) {
     assert!((480_000..=600_000).contains(&due_in_ms), "the timer is due in {due_in_ms} ms");
     wait_until(|| inspect_cell("source")["outbox_count"] == 0);
     assert_eq!(get_count("sink"), 200);
+
+    swarm.build_call(0, "counter/sensor/add", "{}").send().expect_json();
+    let exported = swarm.run_command("export site.backup --cell counter/sensor").unwrap();
+    assert_eq!([exported["state"]["count"].as_u64().unwrap(), get_count("sensor")], [1, 2]);
+    swarm.run_command("restore site.backup --cell counter/sensor").unwrap();
+    assert_eq!(get_count("sensor"), 1);
 }

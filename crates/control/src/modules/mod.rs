@@ -26,7 +26,7 @@ use crate::digest::{Digest, compute_digest};
 const CHUNK_BYTES: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ModuleId {
+pub struct ModuleId {
     hash: Digest,
     pub byte_count: u64,
 }

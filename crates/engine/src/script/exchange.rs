@@ -83,6 +83,7 @@ impl TaskSettings {
             method: &invocation.method,
             payload: Slice(&invocation.payload),
             migration_source: invocation.get_migration_source(deployment.number),
+            state_version: invocation.state_version,
             unix_ms: invocation.calendar.unix_ms,
             is_time_verified: invocation.calendar.is_verified,
             zone: &invocation.calendar.zone,
@@ -179,6 +180,7 @@ impl Exchange {
     fn apply_command(&mut self, command: Command) -> Result<(), CellError> {
         let transaction = &mut self.transaction;
         match command {
+            Command::DeclareStateVersion(version) => transaction.declare_state_version(version),
             Command::BeginMethod { is_read_only } => transaction.begin_method(is_read_only),
             Command::PutValue { key, value } => transaction.put_value(key.as_bytes(), value.0)?,
             Command::WriteRange { key, offset, data } => {

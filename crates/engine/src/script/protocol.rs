@@ -51,6 +51,7 @@ pub struct RunTask<'a> {
     pub method: &'a str,
     pub payload: Slice<'a>,
     pub migration_source: Option<DeploymentNumber>,
+    pub state_version: u32,
     pub unix_ms: u64,
     pub is_time_verified: bool,
     pub zone: &'a str,
@@ -99,6 +100,7 @@ pub enum HostCall<'a> {
 
 #[derive(Serialize, Deserialize)]
 pub enum Command<'a> {
+    DeclareStateVersion(u32),
     BeginMethod { is_read_only: bool },
     PutValue { key: &'a str, value: Slice<'a> },
     WriteRange { key: &'a str, offset: usize, data: Slice<'a> },

@@ -7,7 +7,7 @@ use wasmi::{Linker, Module, Store, StoreLimits, StoreLimitsBuilder, TrapCode, Ty
 
 use super::imports::{HostFailure, HostState};
 use super::snapshot::Snapshot;
-use super::{MEMORY_EXPORT, MIGRATION_EXPORT, parse_method_export};
+use super::{MEMORY_EXPORT, MIGRATION_EXPORT, find_state_version, parse_method_export};
 use crate::description::create_module_error;
 use crate::run::{Attempt, Budget};
 
@@ -20,7 +20,14 @@ pub(super) struct WasmInstance {
     snapshot: Snapshot,
     /// The entry point and read-only flag of each method.
     methods: FxHashMap<String, (EntryPoint, bool)>,
-    migration_hook: Option<EntryPoint>,
+    migration_hook: Option<MigrationHook>,
+    state_version: Option<u32>,
+}
+
+#[derive(Clone, Copy)]
+enum MigrationHook {
+    WithoutVersion(EntryPoint),
+    WithVersion(TypedFunc<(u32, u32), ()>),
 }
 
 impl WasmInstance {
@@ -42,7 +49,10 @@ impl WasmInstance {
             if let Some(method) = parse_method_export(name) {
                 methods.insert(method.name, (get_entry_point(name)?, method.is_read_only));
             } else if name == MIGRATION_EXPORT {
-                migration_hook = Some(get_entry_point(name)?);
+                migration_hook = Some(match instance.get_typed_func(&store, name) {
+                    Ok(hook) => MigrationHook::WithVersion(hook),
+                    Err(_) => MigrationHook::WithoutVersion(get_entry_point(name)?),
+                });
             }
         }
         Ok(Self {
@@ -50,6 +60,7 @@ impl WasmInstance {
             store,
             methods,
             migration_hook,
+            state_version: find_state_version(module),
         })
     }
 
@@ -87,10 +98,19 @@ impl WasmInstance {
             return Err(HostFailure(transaction.create_unknown_method_error()).into());
         };
         let payload_length = transaction.payload().len() as u32;
-        if let Some((hook, source)) = self.migration_hook.zip(transaction.get_migration_source()) {
-            hook.call(&mut self.store, source)?;
+        let version = transaction.get_state_version();
+        match self.migration_hook.zip(transaction.get_migration_source()) {
+            Some((MigrationHook::WithoutVersion(hook), source)) => {
+                hook.call(&mut self.store, source)?
+            }
+            Some((MigrationHook::WithVersion(hook), source)) => {
+                hook.call(&mut self.store, (source, version))?
+            }
+            None => {}
         }
-        self.store.data_mut().transaction_mut().begin_method(is_read_only);
+        let transaction = self.store.data_mut().transaction_mut();
+        self.state_version.inspect(|&version| transaction.declare_state_version(version));
+        transaction.begin_method(is_read_only);
         entry_point.call(&mut self.store, payload_length)
     }
 }

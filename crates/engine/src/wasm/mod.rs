@@ -1,7 +1,8 @@
 //! Validates and compiles a Wasm module for the wasmi interpreter.
 //!
 //! A module exports `memory`, a function `call:NAME` or `read:NAME` for each method, which receives
-//! the payload length, and optionally `migrate`, which receives the state's deployment number.
+//! the payload length, and optionally `migrate`, which receives the state's deployment number and
+//! optionally its version. The name of an export `state-version:N` declares the code's version.
 
 mod imports;
 mod instance;
@@ -74,6 +75,7 @@ impl WasmModule {
             language: Language::Wasm,
             methods: exports.filter_map(|export| parse_method_export(export.name())).collect(),
             has_migration: self.module.get_export(MIGRATION_EXPORT).is_some(),
+            state_version: find_state_version(&self.module),
         }
     }
 
@@ -101,6 +103,10 @@ fn parse_method_export(export_name: &str) -> Option<crate::Method> {
         is_read_only: kind == "read",
         ..Default::default()
     })
+}
+
+fn find_state_version(module: &Module) -> Option<u32> {
+    module.exports().find_map(|export| export.name().strip_prefix("state-version:")?.parse().ok())
 }
 
 fn create_config() -> Config {

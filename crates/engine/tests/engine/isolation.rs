@@ -76,6 +76,24 @@ fn host_calls_check_bounds_and_consume_fuel() {
 }
 
 #[test]
+fn migration_hook_receives_the_stored_state_version() {
+    let create_versioned_module = |version: u32| {
+        create_module(&format!(
+            r#"(func (export "state-version:{version}"))
+            (func (export "migrate") (param i32 i32) (i32.store8 (i32.const 0) (local.get 1)))
+            (func (export "call:run") (param i32) (call $set_reply (i64.const 0x1_0000_0000)))"#
+        ))
+    };
+    let mut driver = EngineDriver::new(create_versioned_module(4));
+    driver.call_method("run", "").unwrap();
+    // The hook writes nothing, so version 5 does not replace 7.
+    for (version, expected_reply) in [(7, "\x04"), (5, "\x07"), (8, "\x07")] {
+        driver.deploy_module(create_versioned_module(version));
+        assert_eq!(driver.call_method("run", "").unwrap(), expected_reply);
+    }
+}
+
+#[test]
 fn migration_hook_runs_until_its_writes_are_committed() {
     let module = create_module(
         r#"(import "cellswarm" "put_value" (func $put_value (param i64 i64)))

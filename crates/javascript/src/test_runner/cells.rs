@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_engine::testing::EngineDriver;
-use cellswarm_engine::{Method, inspect_module};
+use cellswarm_engine::{Method, ModuleDescription, inspect_module};
 use cellswarm_handler_api::{ManualClock, ManualOutbox, get_utc_offset_ms};
 use cellswarm_types::{
     CalendarTime, CellName, DeploymentNumber, Effects, Invocation, RunKind, Table,
@@ -70,6 +70,7 @@ struct Deployment {
     driver: EngineDriver,
     module: Bytes,
     methods: Vec<Method>,
+    state_version: Option<u32>,
 }
 
 impl Deployment {
@@ -100,12 +101,13 @@ impl TestCells {
                     is_verified: true,
                     ..Default::default()
                 });
-                let (state, state_deployment) = Default::default();
+                let (state, state_deployment, state_version) = Default::default();
                 self.cells.push(TestCell {
                     name,
                     deployment,
                     state,
                     state_deployment,
+                    state_version,
                     clock,
                     outbox: ManualOutbox::default(),
                     run_count: 0,
@@ -135,10 +137,13 @@ impl TestCells {
             let describe_failure = || format!("cannot load {}", key.0);
             let module =
                 read_module(&self.directory.join(&key.0)).with_context(describe_failure)?;
-            let methods = inspect_module(&module).with_context(describe_failure)?.methods;
+            let ModuleDescription { methods, state_version, .. } =
+                inspect_module(&module).with_context(describe_failure)?;
             let driver = EngineDriver::new(&module);
-            self.deployments
-                .insert(key.clone(), Deployment { driver, module: module.into(), methods });
+            self.deployments.insert(
+                key.clone(),
+                Deployment { driver, module: module.into(), methods, state_version },
+            );
         }
         Ok(key)
     }
@@ -149,6 +154,7 @@ struct TestCell {
     deployment: DeploymentKey,
     state: Table,
     state_deployment: DeploymentNumber,
+    state_version: u32,
     clock: ManualClock,
     outbox: ManualOutbox,
     run_count: u64,
@@ -197,7 +203,7 @@ impl TestCell {
                     .map(|payload| decode_json_or_text(payload)));
             }
             Operation::DeleteCell => {
-                (self.state, self.state_deployment) = Default::default();
+                (self.state, self.state_deployment, self.state_version) = Default::default();
                 self.clock.apply_deletion();
             }
             Operation::RemoveSend(sequence) => {
@@ -210,6 +216,7 @@ impl TestCell {
             Operation::PutState(key, value) => {
                 self.state.set(key.as_bytes(), Some(value.to_string().into()));
                 self.state_deployment = self.deployment.1;
+                self.state_version = deployment.state_version.unwrap_or(self.state_version);
             }
         }
         Ok(None)
@@ -235,6 +242,7 @@ impl TestCell {
         let outcome = driver.execute_invocation(Invocation {
             state: self.state.clone(),
             state_deployment: self.state_deployment,
+            state_version: self.state_version,
             calendar: self.clock.calendar().clone(),
             random_seed: self.run_count,
             is_committed_work: kind != RunKind::Call,
@@ -254,6 +262,7 @@ impl TestCell {
 
     fn commit_effects(&mut self, effects: Effects, first_sequence: u64, response: &mut Response) {
         self.state_deployment = self.deployment.1;
+        self.state_version = effects.state_version.unwrap_or(self.state_version);
         effects.apply_writes(&mut self.state);
         for (name, setting) in effects.timers {
             self.clock.set_timer(name, setting);

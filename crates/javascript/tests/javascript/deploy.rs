@@ -32,6 +32,7 @@ fn lists_methods_with_read_only_flags() {
         language: Language::JavaScript,
         methods: methods.into(),
         has_migration: true,
+        state_version: None,
     };
     assert_eq!(inspect_script(source), Ok(expected));
 }

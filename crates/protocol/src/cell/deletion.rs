@@ -25,9 +25,10 @@ pub(super) fn has_deletion_marker(value: &Value) -> bool {
 impl Transaction<'_> {
     pub(super) fn delete_cell(&mut self, is_forced: bool) -> Result<(), CellError> {
         if !is_forced {
-            self.require_no_obligations()?;
+            self.require_no_obligations("deleted", "which drops the timers")?;
         }
         self.clear_section(Section::State);
+        self.set_metadata(MetadataKey::StateVersion, 0u32);
         self.clear_timers();
         self.clear_events();
         self.clear_errors();
@@ -60,7 +61,12 @@ impl Transaction<'_> {
         }
     }
 
-    fn require_no_obligations(&self) -> Result<(), CellError> {
+    /// The error says that the cell was not `action`, and ends with `effect_of_force`.
+    pub(super) fn require_no_obligations(
+        &self,
+        action: &str,
+        effect_of_force: &str,
+    ) -> Result<(), CellError> {
         let timers = list_timers(self.value).filter(|(_, timer)| timer.is_one_shot());
         let sends = self.value[Section::Outbox].iter().map(|(_, entry)| {
             format!("send to {}", decode_entry::<OutboxEntry>(entry).destination)
@@ -74,8 +80,8 @@ impl Transaction<'_> {
         names.dedup();
         names.truncate(MAX_NAMED_OBLIGATIONS);
         Err(ErrorCode::Conflict.with_message(format!(
-            "cell {} was not deleted, because {count} of its one-shot timers and sends are pending: {}; \
-             wait for them, or use --force (?force=true), which drops the timers",
+            "cell {} was not {action}, because {count} of its one-shot timers and sends are pending: {}; \
+             wait for them, or use --force (?force=true), {effect_of_force}",
             self.name,
             names.join(", ")
         )))

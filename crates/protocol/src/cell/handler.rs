@@ -35,6 +35,7 @@ impl Transaction<'_> {
             is_read_only,
             min_deployment: min_deployment.max(self.get_metadata(MetadataKey::Deployment)),
             state_deployment: self.get_metadata(MetadataKey::StateDeployment),
+            state_version: self.get_metadata(MetadataKey::StateVersion),
             time: self.clock.swarm_time,
             calendar: self.clock.calendar.clone(),
             ..Invocation::new(self.name.clone(), method, payload.clone())
@@ -77,6 +78,9 @@ impl Transaction<'_> {
         }
         let condition = (!effects.timers.is_empty()).then(|| RetryCondition::from_setter(&effects));
         self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
+        effects
+            .state_version
+            .inspect(|&version| self.set_metadata(MetadataKey::StateVersion, version));
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
         effects.range_writes.iter().for_each(|write| self.write_range(write));
         effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));

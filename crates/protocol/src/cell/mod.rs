@@ -3,6 +3,7 @@
 //! This module knows nothing of ballots or messages. The host gives it a [`Transaction`], and
 //! withholds the result until the transaction's version is committed.
 
+pub(crate) mod backup_contents;
 pub(crate) mod backup_snapshot;
 pub(crate) mod calendar;
 mod callback_table;
@@ -72,6 +73,7 @@ enum MetadataKey {
     CalendarFloor = 10,
     /// The era of the calendar to which the cron timers are adapted.
     CronEra = 11,
+    StateVersion = 12,
     DroppedEventTime = 24,
     DroppedLogTime = 25,
     /// The first byte of the key of an ended value's token. The event's name follows.

@@ -70,7 +70,9 @@ impl Transaction<'_> {
         }
         if matches!(
             request.operation,
-            Operation::Call { is_read_only: false, .. } | Operation::Send(_)
+            Operation::Call { is_read_only: false, .. }
+                | Operation::Send(_)
+                | Operation::RestoreState(_)
         ) {
             self.exclude_new_cell_from_backup();
         }
@@ -134,6 +136,9 @@ impl Transaction<'_> {
             }
             Operation::Import { value, settings } => {
                 self.import_value(value, settings).map(|()| Bytes::new())
+            }
+            Operation::RestoreState(restoration) => {
+                self.restore_state(restoration).map(|()| Bytes::new())
             }
             _ if !self.name.is_directory() => Err(ErrorCode::InvalidRequest
                 .with_message(format!("cell {} is not a directory cell", self.name))),

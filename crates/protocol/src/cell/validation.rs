@@ -31,6 +31,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             if is_any_of(&[
                 Deployment,
                 StateDeployment,
+                StateVersion,
                 EvictableSenderCount,
                 TransientSenderCount,
                 SessionSenderCount,

@@ -30,7 +30,7 @@ fn needs_whole_state(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
         Scan { .. } | Transact { .. } | Delete { .. } | Export { .. } | Import { .. } => true,
-        Register { .. } | Lookup { .. } | ListCells { .. } => true,
+        RestoreState(_) | Register { .. } | Lookup { .. } | ListCells { .. } => true,
         Call { .. } | Send(_) | GetSourceProgress { .. } => false,
         GetVersion | Inspect | RaiseGeneration { .. } | ReleaseSnapshot { .. } => false,
         RetryTimer { .. } | CancelTimer { .. } | Resume => false,

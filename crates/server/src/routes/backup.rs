@@ -2,15 +2,19 @@
 
 use axum::Json;
 use axum::extract::{FromRequest, Request};
+use axum::http::HeaderMap;
 use bytes::Bytes;
 use cellswarm_api::{
-    BackupId, RestoreQuery, RestoreState, RestoredType, Scope, StartedBackup, paths,
+    BackupId, CellVersion, RestoreQuery, RestoreState, RestoredType, Scope, StartedBackup,
+    StateRestorationQuery, paths,
 };
 use cellswarm_engine::MAX_MODULE_BYTES;
 use cellswarm_types::{Operation, codec};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
+use super::cells::administer_cell;
+use super::openapi::MessageIdHeaders;
 use crate::http::{ApiResult, Caller, CellPath, JsonBody, LimitedBody, PathSegment, QueryString};
 
 /// Above the sum of the limits of a value's sections, and below the size limit of a message.
@@ -25,6 +29,7 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(export_module, import_type))
         .routes(routes!(export_cell, import_cell))
         .routes(routes!(resume_cell))
+        .routes(routes!(restore_state))
 }
 
 /// Returns the number of a new backup, and the site's settings.
@@ -143,4 +148,23 @@ async fn resume_cell(caller: Caller, CellPath { cell, .. }: CellPath) -> ApiResu
     let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
     control.submit_operation(cell, Operation::Resume, caller.deadline).await?;
     Ok(Json(()))
+}
+
+/// Replaces the state of a cell with that of a backup. Its timers, sends, events and deduplication
+/// records carry on. A pending one-shot timer or send is a `conflict` without `force`.
+#[utoipa::path(put, path = paths::VALUE_STATE, params(MessageIdHeaders, StateRestorationQuery),
+    request_body(content_type = "application/octet-stream", description = "The cell's value."),
+    responses((status = OK, body = CellVersion)))]
+async fn restore_state(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+    QueryString(query): QueryString<StateRestorationQuery>,
+    headers: HeaderMap,
+    request: Request,
+) -> ApiResult<Json<CellVersion>> {
+    let control = caller.authorize_resource(Scope::Admin, &cell)?;
+    let body = LimitedBody::<MAX_VALUE_BYTES>::from_request(request, &caller.state).await?;
+    let operation =
+        control.build_state_restoration(&cell, body.bytes.clone(), &query, caller.deadline).await?;
+    administer_cell(caller, cell, &headers, operation).await
 }

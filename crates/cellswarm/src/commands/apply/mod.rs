@@ -3,6 +3,7 @@
 mod changes;
 mod deployment_order;
 mod site_file;
+mod variables;
 
 use std::path::PathBuf;
 
@@ -24,6 +25,9 @@ const MAX_CONCURRENT_SWARMS: usize = 8;
 pub struct Arguments {
     /// TOML file with `time_zone`, `[types]` and `[routes]`
     file: PathBuf,
+    /// Give `${KEY}` in the file this value; repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = variables::parse_assignment)]
+    assignments: Vec<(String, String)>,
     /// Check and show the changes without making them
     #[arg(long)]
     dry_run: bool,
@@ -50,14 +54,23 @@ struct SwarmReport {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let file = SiteFile::load(&arguments.file)
-        .with_context(|| format!("cannot read {}", arguments.file.display()))?;
-    let contexts = match arguments.all_contexts {
+    let contexts: Vec<_> = match arguments.all_contexts {
         true => ContextFile::load()?.contexts.into_keys().map(Some).collect(),
         false => vec![None],
     };
     ensure!(!contexts.is_empty(), "no context is stored; see `cellswarm context`");
-    let create_report = async |context: Option<String>| {
+    let overrides = arguments.assignments.iter().cloned().collect();
+    let load_file = |context: Option<String>| {
+        let name = arguments.connection.with_context(context.clone()).find_context_name()?;
+        let file =
+            SiteFile::load(&arguments.file, name.as_deref(), &overrides).with_context(|| {
+                let suffix = context.as_ref().map(|name| format!(" for context {name}"));
+                format!("cannot read {}{}", arguments.file.display(), suffix.unwrap_or_default())
+            })?;
+        Ok((context, file))
+    };
+    let files = contexts.into_iter().map(load_file).collect::<Result<Vec<_>>>()?;
+    let create_report = async |(context, file): (Option<String>, SiteFile)| {
         let client = arguments.connection.with_context(context.clone()).create_client();
         let mut report =
             SwarmReport { context, is_dry_run: arguments.dry_run, ..SwarmReport::default() };
@@ -65,7 +78,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             async { update_swarm(&client?, &file, arguments.force, &mut report).await }.await;
         SwarmReport { error: result.err().map(|error| format!("{error:#}")), ..report }
     };
-    let mut reports = stream::iter(contexts).map(create_report).buffered(MAX_CONCURRENT_SWARMS);
+    let mut reports = stream::iter(files).map(create_report).buffered(MAX_CONCURRENT_SWARMS);
     let mut failures = Vec::new();
     while let Some(report) = reports.next().await {
         arguments.output.print_result(&report, format_report)?;

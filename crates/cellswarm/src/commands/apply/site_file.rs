@@ -12,6 +12,8 @@ use cellswarm_time_zone::find_time_zone;
 use cellswarm_types::validate_identifier;
 use serde::Deserialize;
 
+use super::variables::{Variables, expand_variables};
+
 /// `Module` is a path in the file, and the module's content once it is loaded.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,9 +24,10 @@ pub struct SiteFile<Module = Bytes> {
 }
 
 impl SiteFile {
-    pub fn load(path: &Path) -> Result<Self> {
+    pub fn load(path: &Path, context: Option<&str>, overrides: &Variables) -> Result<Self> {
+        let table = toml::from_str(&std::fs::read_to_string(path)?)?;
         let SiteFile::<PathBuf> { time_zone, types, routes } =
-            toml::from_str(&std::fs::read_to_string(path)?)?;
+            expand_variables(table, context, overrides)?.try_into()?;
         time_zone.as_deref().map(find_time_zone).transpose().context("invalid time_zone")?;
         for (name, route) in routes.iter().flatten() {
             validate_route(name, route).with_context(|| format!("invalid route {name:?}"))?;

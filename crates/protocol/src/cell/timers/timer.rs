@@ -153,7 +153,7 @@ impl TimerKind {
         }
     }
 
-    pub(super) fn into_schedule(self) -> TimerSchedule {
+    pub(in crate::cell) fn into_schedule(self) -> TimerSchedule {
         match self {
             Self::Delay(delay) | Self::Callback(delay) => {
                 TimerSchedule::Delay { delay_ms: delay.duration_ms }

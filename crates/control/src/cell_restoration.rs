@@ -1,0 +1,45 @@
+//! Decides whether the state that `restore --cell` puts back must be migrated.
+
+use bytes::Bytes;
+use cellswarm_api::{DeploymentInfo, StateRestorationQuery};
+use cellswarm_types::{
+    CellError, CellName, DeploymentNumber, FOREIGN_DEPLOYMENT, Operation, StateRestoration,
+};
+
+use crate::{Control, Deadline};
+
+impl Control {
+    pub async fn build_state_restoration(
+        &self,
+        cell: &CellName,
+        state: Bytes,
+        query: &StateRestorationQuery,
+        deadline: Deadline,
+    ) -> Result<Operation, CellError> {
+        let build_operation = |catalog: &crate::Catalog| {
+            catalog.check_no_restore()?;
+            let current = catalog.get_current_deployment(cell.type_name())?;
+            Ok(Operation::RestoreState(Box::new(StateRestoration {
+                state: state.clone(),
+                state_deployment: renumber_state_deployment(query, current),
+                state_version: query.state_version,
+                deployment: current.deployment,
+                is_forced: query.force,
+            })))
+        };
+        self.query_catalog(deadline, build_operation).await
+    }
+}
+
+/// Returns the current number only for state that needs no migration.
+fn renumber_state_deployment(
+    query: &StateRestorationQuery,
+    current: &DeploymentInfo,
+) -> DeploymentNumber {
+    match query.state_deployment {
+        0 => current.deployment,
+        _ if query.module_hash.as_ref() == Some(&current.module_hash) => current.deployment,
+        number if number < current.deployment => number,
+        _ => FOREIGN_DEPLOYMENT,
+    }
+}
