@@ -91,6 +91,10 @@ pub const ADDRESSES: &str = "/v1/addresses";
 /// `PUT` adds and `DELETE` removes the floating addresses `FIRST-LAST`. Both return
 /// [`crate::AddressPool`].
 pub const ADDRESS_RANGE: &str = "/v1/addresses/{range}";
+/// `GET` returns [`crate::RuleList`]. `PUT` with the same replaces all placement rules.
+pub const PLACEMENT_RULES: &str = "/v1/placement";
+/// `PUT` with [`crate::RuleDefinition`] returns the same. `DELETE` returns the removed rule.
+pub const PLACEMENT_RULE: &str = "/v1/placement/{name}";
 /// `GET` returns [`crate::RouteList`]. `PUT` with the same replaces all routes.
 pub const ROUTES: &str = "/v1/routes";
 /// `PUT` with [`crate::Route`] returns the same. `DELETE` returns the removed route.

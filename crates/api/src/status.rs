@@ -16,6 +16,9 @@ pub struct SwarmStatus {
     pub cells: CellCounts,
     pub pending_repair_count: u64,
     pub tolerated_failures: ToleratedFailures,
+    /// In order of name.
+    #[serde(default)]
+    pub zones: Vec<crate::ZoneStatus>,
     pub messages_per_second: f64,
     /// Refused and unavailable requests, and failed calls, timers and sends.
     pub errors_per_second: f64,
@@ -121,4 +124,5 @@ pub struct Finding {
 pub struct FailureScenario {
     pub power_domains: Vec<String>,
     pub racks: Vec<String>,
+    pub zones: Vec<String>,
 }

@@ -45,6 +45,9 @@ pub struct Manifest {
     pub time_sources: Option<Vec<String>>,
     /// In ascending order. Empty before format 3.
     pub floating_addresses: Vec<Ipv4Addr>,
+    /// The JSON text of each placement rule, by name. Empty before format 5.
+    #[serde(deserialize_with = "codec::deserialize_appended_field")]
+    pub placement_rules: BTreeMap<String, String>,
 }
 
 #[derive(Deserialize)]

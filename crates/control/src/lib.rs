@@ -24,6 +24,7 @@ mod memory_budget;
 mod message_id;
 mod modules;
 mod peer_service;
+mod placement;
 mod rate_limit;
 mod recovery;
 mod status;
@@ -51,6 +52,7 @@ pub use message_id::build_message_id;
 pub use modules::ModuleId;
 use peer_service::PeerService;
 pub use peer_service::ServiceId;
+pub use placement::parse_placement_rule;
 pub use tokens::generate_token;
 
 pub struct Control {

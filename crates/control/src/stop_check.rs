@@ -149,7 +149,7 @@ mod tests {
         let members = (1..=5).map(ReplicaId);
         let header = RecordHeader {
             name: CellName::new("kv", "a").unwrap(),
-            config: Config { epoch: 0, members: members.clone().collect() },
+            config: Config::new(0, members.clone().collect()),
             promised: Ballot::ZERO,
             accepted: ValueId { ballot: Ballot::ZERO, version },
             status,

@@ -66,7 +66,7 @@ impl Genesis {
         let placement = Placement::without_neighbors(&self.members, self.replica_count);
         (0..self.directory_count).map(CellName::new_directory).map(move |name| {
             let members = placement.select_replicas(name.id());
-            (name, Config { epoch: 0, members })
+            (name, Config::new(0, members))
         })
     }
 }

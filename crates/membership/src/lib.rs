@@ -7,6 +7,7 @@ mod genesis;
 mod gossip;
 mod member;
 mod placement;
+mod rules;
 mod table;
 
 pub use genesis::{Genesis, GenesisError};
@@ -19,3 +20,7 @@ pub use member::{
     normalize_label,
 };
 pub use placement::{DomainTolerance, FaultTolerance, Placement, PlacementMember};
+pub use rules::{
+    Availability, MAX_RULE_COUNT, PlacementRule, PlacementRules, RulePlacement, Scope,
+    ZONE_CELL_KIND, ZoneMember, find_cell_zone,
+};

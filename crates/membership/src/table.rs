@@ -6,14 +6,17 @@
 //! consistent. Which record wins is not decided here but in `gossip::merge`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cellswarm_types::{CellId, CellName, PeerStatus, ReplicaId, ReplicaSet, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Genesis, Liveness, Member, Mode, Placement, PlacementMember, Profile};
+use crate::{
+    Availability, Genesis, Liveness, Member, Mode, Placement, PlacementMember, PlacementRules,
+    Profile, RulePlacement, ZoneMember,
+};
 
 pub(crate) const BUCKET_COUNT: usize = 256;
 /// Applies until the genesis record is known.
@@ -61,6 +64,9 @@ pub(crate) struct MemberTable {
     directory_cells: FxHashSet<CellId>,
     /// Built on first use, so that a burst of changes costs one rebuild.
     placement: OnceLock<Placement>,
+    rules: Arc<PlacementRules>,
+    /// Never built in a swarm whose cells have no scope.
+    rule_placement: OnceLock<RulePlacement>,
     versions: Versions,
 }
 
@@ -76,6 +82,8 @@ impl MemberTable {
             replica_count: INITIAL_REPLICA_COUNT,
             directory_cells: FxHashSet::default(),
             placement: OnceLock::new(),
+            rules: Arc::default(),
+            rule_placement: OnceLock::new(),
             versions: Versions::default(),
         }
     }
@@ -183,6 +191,22 @@ impl MemberTable {
             .get_or_init(|| Placement::new(&self.list_placement_members(), self.replica_count))
     }
 
+    pub fn get_rules(&self) -> &Arc<PlacementRules> {
+        &self.rules
+    }
+
+    pub fn set_rules(&mut self, rules: Arc<PlacementRules>) {
+        self.versions.placement += u64::from(rules != self.rules);
+        self.rules = rules;
+    }
+
+    pub fn get_rule_placement(&self) -> &RulePlacement {
+        self.rule_placement.get_or_init(|| {
+            let members = Vec::from_iter(self.list_members().map(ZoneMember::from));
+            RulePlacement::new(&members, self.replica_count)
+        })
+    }
+
     /// If fewer than `replica_count` members are in placement, decommissioning and then evicted
     /// members complete the list, so that a small swarm with a dead node can still create cells.
     pub fn list_placement_members(&self) -> Vec<PlacementMember> {
@@ -247,6 +271,16 @@ impl MemberTable {
     /// Call while neither record is in the table.
     fn update_versions(&mut self, previous: Option<&Member>, current: Option<&Member>) {
         self.versions.table += 1;
+        let get_availability = |member: Option<&Member>| member.map(Availability::from_member);
+        // A member that is out of placement still completes its zone, and still names a node.
+        if self.rule_placement.get().is_some()
+            && (get_availability(previous) != get_availability(current)
+                || previous.map(get_durable_fields) != current.map(get_durable_fields))
+            && previous.map(ZoneMember::from) != current.map(ZoneMember::from)
+        {
+            self.rule_placement.take();
+            self.versions.placement += 1;
+        }
         if previous.map(get_durable_fields) == current.map(get_durable_fields) {
             return;
         }
@@ -264,6 +298,7 @@ impl MemberTable {
 
     fn invalidate_placement(&mut self) {
         self.placement.take();
+        self.rule_placement.take();
         self.versions.placement += 1;
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellswarm_engine::TypeRegistry;
-use cellswarm_membership::{Genesis, Member, Mode};
+use cellswarm_membership::{Genesis, Member, Mode, PlacementRules};
 use cellswarm_protocol::{OfferedCall, OverloadPolicy, ReplicaSummary, Screening};
 use cellswarm_runtime::PeerCall;
 use cellswarm_storage::{NamedFiles, RetiredStore, StorageResult, StorageStatistics};
@@ -189,6 +189,13 @@ impl NodeHandle {
                 event_loop.runtime.get_membership_mut().raise_catalog_version(version);
             });
         }
+    }
+
+    /// Applies the placement rules of the catalog's `catalog_revision`.
+    pub fn set_placement_rules(&self, rules: Arc<PlacementRules>, catalog_revision: u64) {
+        self.queue_job(move |event_loop| {
+            event_loop.runtime.get_membership_mut().set_placement_rules(rules, catalog_revision);
+        });
     }
 
     /// Replaces the accepted swarm keys, and closes the sessions of all others.

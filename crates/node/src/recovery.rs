@@ -66,9 +66,13 @@ impl NodeHandle {
     }
 
     /// Returns the members on which the placement puts `cell`.
-    pub async fn select_replicas(&self, cell: CellId) -> Result<Vec<ReplicaId>, CellError> {
+    pub async fn select_replicas(
+        &self,
+        cell: &cellswarm_types::CellName,
+    ) -> Result<Vec<ReplicaId>, CellError> {
+        let cell = cell.clone();
         self.run_job(move |event_loop| {
-            event_loop.runtime.get_membership_mut().select_replicas(cell).to_vec()
+            event_loop.runtime.get_membership_mut().select_target(&cell).to_vec()
         })
         .await
     }

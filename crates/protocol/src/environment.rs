@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, CellResult, ClockReading, Engine, LogPosition, LogRecord, PageRead, PathDelay,
-    PeerStatus, Priority, ReplicaId, ReplicaSet, SwarmTime, Timestamp,
+    CellId, CellName, CellResult, ClockReading, Engine, LogPosition, LogRecord, PageRead,
+    PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, SwarmTime, Timestamp,
 };
 
 /// Chosen by the caller of [`crate::Protocol::submit_request`], and returned with the result.
@@ -116,11 +116,29 @@ pub trait Environment: Engine {
     fn may_have_lost_replica_set(&self, time: SwarmTime, replica_count: usize) -> bool;
 
     /// Returns the target of `cell`, which is shorter than the replica count if members are too few.
-    fn select_replicas(&self, cell: CellId) -> ReplicaSet;
+    fn select_replicas(&self, cell: &CellName) -> ReplicaSet;
+
+    /// The same for a cell whose name is unknown. The result is empty if it depends on the name.
+    fn select_replicas_by_id(&self, cell: CellId) -> ReplicaSet;
+
+    /// Returns the revision of the placement rules that `select_replicas` applies, or 0.
+    fn get_rule_revision(&self) -> u64 {
+        0
+    }
+
+    /// True if those rules are the ones of `revision`, or later ones.
+    fn has_rules_of_revision(&self, _revision: u64) -> bool {
+        true
+    }
 
     /// Counts the `members` of a cell that must be replaced soon. Its other differences from
     /// `target` cost only efficiency.
-    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize;
+    fn count_misplaced_members(
+        &self,
+        cell: &CellName,
+        members: &[ReplicaId],
+        target: &[ReplicaId],
+    ) -> usize;
 
     /// Changes whenever the result of `select_replicas` may change.
     fn get_placement_version(&self) -> u64;

@@ -21,6 +21,7 @@ mod host_balancer;
 mod ingress;
 mod maintenance;
 mod message;
+mod move_pacer;
 mod packing;
 mod peer_monitor;
 mod protocol;

@@ -8,6 +8,7 @@ use cellswarm_types::{CellId, PeerStatus, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::context::Context;
+use crate::move_pacer::{MovePacer, PACED_MOVE_PRIORITY};
 use crate::packing::PackedSweep;
 use crate::replica::{MaintenanceBudget, Replica};
 use crate::replica_table::ReplicaTable;
@@ -60,6 +61,7 @@ pub(crate) struct Maintenance {
     /// The placement version and the time at which it was first seen.
     placement: Option<(u64, Timestamp)>,
     next_optional_move_at: Timestamp,
+    move_pacer: MovePacer,
 }
 
 impl Maintenance {
@@ -114,6 +116,7 @@ impl Maintenance {
 
     fn start_pass(&mut self, context: &mut Context, replicas: &ReplicaTable) {
         self.unvisited = replicas.list_cells();
+        self.move_pacer.start_pass(context.node.statistics.count_messages());
         self.queued_repairs = std::mem::take(&mut self.found_repairs);
         // The random tie-break keeps repairs that cannot finish from always going first.
         self.queued_repairs.sort_by_cached_key(|&(current_count, _)| {
@@ -227,7 +230,10 @@ impl Maintenance {
             if self.count_competing_repairs(context, replicas, cell) >= start_count {
                 continue;
             }
-            if !context.start_background_work() {
+            let is_paced = priority == PACED_MOVE_PRIORITY;
+            if (is_paced && !self.move_pacer.may_start_step(now))
+                || !context.start_background_work()
+            {
                 return self.queued_repairs.push((priority, cell));
             }
             replicas
@@ -236,6 +242,13 @@ impl Maintenance {
                 && self.running_repairs.iter().all(|repair| repair.0 != cell)
             {
                 self.running_repairs.push((cell, now));
+                if let Some(replica) = replicas.get(cell).filter(|_| is_paced) {
+                    self.move_pacer.record_step(
+                        now,
+                        replica.count_recent_messages(),
+                        context.get_commit_duration(),
+                    );
+                }
             }
         }
     }

@@ -7,9 +7,9 @@ use cellswarm_membership::{Liveness, Member, Membership, Mode, normalize_label};
 use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{MAX_UNFRAGMENTED_BYTES, SendError, Transport};
 use cellswarm_types::{
-    CellId, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition, LogRecord,
-    PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunStatus, SwarmTime,
-    Timestamp,
+    CellId, CellName, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition,
+    LogRecord, PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunOutcome,
+    RunStatus, SwarmTime, Timestamp,
 };
 
 use crate::disk::DiskQueue;
@@ -77,6 +77,20 @@ impl<E: Engine> Engine for Context<E> {
         let Some(catalog_version) = catalog_version.filter(|_| self.local.clock.is_ready()) else {
             return RunStatus::NotReady;
         };
+        // The cell stores this refusal like any other outcome, so no node with other rules can apply
+        // another attempt of the message. A read-only outcome leaves the cell absent.
+        if invocation.state_deployment == 0
+            && invocation.state.is_empty()
+            && let Err(error) = self.membership.check_cell_scope(&invocation.cell)
+        {
+            if !self.has_member_table || !self.membership.has_rules_of_revision(catalog_version) {
+                return RunStatus::NotReady;
+            }
+            return RunStatus::Finished(RunOutcome {
+                is_read_only: true,
+                ..RunOutcome::new(0, Err(error))
+            });
+        }
         invocation.min_catalog_revision = invocation.min_catalog_revision.max(catalog_version);
         self.engine.run_handler(invocation)
     }
@@ -260,22 +274,38 @@ impl<E: Engine> Environment for Context<E> {
             return false;
         }
         // The placement limits the replicas of a cell in each power domain, if others have room.
-        let tolerance = self.membership.get_placement().get_fault_tolerance();
         domains.iter().any(|domain| domain.is_none() || *domain != domains[0])
-            || tolerance.power.max_replicas_per_domain >= replica_count
+            || self.membership.get_max_replicas_per_power_domain() >= replica_count
     }
 
     /// A partial member table gives no target, so that it neither places nor moves a cell.
-    fn select_replicas(&self, cell: CellId) -> ReplicaSet {
-        if self.has_member_table {
+    fn select_replicas(&self, cell: &CellName) -> ReplicaSet {
+        if self.has_member_table { self.membership.select_target(cell) } else { ReplicaSet::new() }
+    }
+
+    fn select_replicas_by_id(&self, cell: CellId) -> ReplicaSet {
+        if self.has_member_table && self.membership.get_placement_rules().is_empty() {
             self.membership.select_replicas(cell)
         } else {
             ReplicaSet::new()
         }
     }
 
-    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize {
-        self.membership.get_placement().count_misplaced_members(members, target)
+    fn get_rule_revision(&self) -> u64 {
+        self.membership.get_placement_rules().get_revision()
+    }
+
+    fn has_rules_of_revision(&self, revision: u64) -> bool {
+        self.membership.has_rules_of_revision(revision)
+    }
+
+    fn count_misplaced_members(
+        &self,
+        cell: &CellName,
+        members: &[ReplicaId],
+        target: &[ReplicaId],
+    ) -> usize {
+        self.membership.count_misplaced_members(cell, members, target)
     }
 
     fn get_placement_version(&self) -> u64 {

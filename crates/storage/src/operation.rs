@@ -18,8 +18,6 @@ const ACCEPT_TAG: u8 = 6;
 const ACCEPT_IDLE_TAG: u8 = 7;
 /// The same with the status `PendingWork`.
 const ACCEPT_PENDING_TAG: u8 = 8;
-/// The revision of the placement rule that chose a config. No config has a rule yet.
-const RULE_REVISION: u64 = 0;
 const MALFORMED: DecodeError = DecodeError("stored operation");
 
 /// One change of a cell. The concatenation of a cell's operations determines its state.
@@ -271,14 +269,14 @@ impl ReplicaDictionary {
     }
 
     fn encode_config(&mut self, config: &Config, output: &mut Vec<u8>) {
-        encode_into(&(config.epoch, RULE_REVISION, config.members.len()), output);
+        encode_into(&(config.epoch, config.rule_revision, config.members.len()), output);
         config.members.iter().for_each(|&member| self.encode_replica(member, output));
     }
 
     fn decode_config(&mut self, input: &mut &[u8]) -> Result<Config, DecodeError> {
-        let (epoch, _rule_revision, member_count): (_, u64, usize) = decode_next(input)?;
+        let (epoch, rule_revision, member_count): (_, u64, usize) = decode_next(input)?;
         let members = (0..member_count).map(|_| self.decode_replica(input));
-        Ok(Config { epoch, members: members.collect::<Result<_, _>>()? })
+        Ok(Config { epoch, rule_revision, members: members.collect::<Result<_, _>>()? })
     }
 
     fn encode_status(&mut self, status: &ValueStatus, output: &mut Vec<u8>) {

@@ -83,6 +83,18 @@ pub fn decode_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
     Err(DecodeError("varint"))
 }
 
+/// For `#[serde(deserialize_with)]` on a field that an earlier format lacks. The structure must be the
+/// end of a checksummed input, because a malformed field also gives the default.
+pub fn deserialize_appended_field<
+    'de,
+    T: Deserialize<'de> + Default,
+    D: serde::Deserializer<'de>,
+>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 /// For `#[serde(serialize_with)]` on a `&[u8]`, which serde otherwise writes byte by byte.
 pub fn serialize_bytes<S: serde::Serializer>(
     bytes: &[u8],

@@ -1,7 +1,11 @@
 //! What a replica stores for a cell, and the log records that change it.
 
+use std::fmt;
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::{
@@ -12,13 +16,66 @@ use crate::{
 pub type ReplicaSet = SmallVec<[ReplicaId; 5]>;
 
 /// The voters of one epoch of one cell.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Config {
     pub epoch: Epoch,
     pub members: ReplicaSet,
+    /// The revision of the placement rules under which `members` were chosen, or 0.
+    pub rule_revision: u64,
+}
+
+/// In the encoded member count, it means that a rule revision precedes the members. A config without
+/// one so keeps the encoding that directory cells and earlier disk formats have stored.
+const RULE_REVISION_FLAG: usize = 1 << 6;
+
+impl Serialize for Config {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { epoch, members, rule_revision } = self;
+        if *rule_revision == 0 {
+            return (epoch, members).serialize(serializer);
+        }
+        let mut fields = serializer.serialize_tuple(1 + members.len())?;
+        fields.serialize_element(&(epoch, members.len() | RULE_REVISION_FLAG, rule_revision))?;
+        members.iter().try_for_each(|member| fields.serialize_element(member))?;
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Config {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2 + RULE_REVISION_FLAG, ConfigVisitor)
+    }
+}
+
+struct ConfigVisitor;
+
+impl<'de> Visitor<'de> for ConfigVisitor {
+    type Value = Config;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a config")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Config, A::Error> {
+        let create_error = || de::Error::custom("malformed config");
+        let (epoch, count): (_, usize) = fields.next_element()?.ok_or_else(create_error)?;
+        let mut config = Config::new(epoch, ReplicaSet::new());
+        if count & RULE_REVISION_FLAG != 0 {
+            config.rule_revision = fields.next_element()?.ok_or_else(create_error)?;
+        }
+        for _ in 0..count & !RULE_REVISION_FLAG {
+            config.members.push(fields.next_element()?.ok_or_else(create_error)?);
+        }
+        Ok(config)
+    }
 }
 
 impl Config {
+    /// Returns a config without a rule revision.
+    pub fn new(epoch: Epoch, members: ReplicaSet) -> Self {
+        Self { epoch, members, rule_revision: 0 }
+    }
+
     /// True for the config with which a cell is created, whose initial value is empty.
     pub fn is_initial(&self) -> bool {
         self.epoch == get_generation_start(get_generation(self.epoch))

@@ -95,8 +95,7 @@ fn check_replicas(
         return Err("a cell does not have exactly one host");
     };
     let members = &header.config.members;
-    let is_target =
-        |(node, _)| simulation.get_membership(node).select_replicas(cell.id()) == *members;
+    let is_target = |(node, _)| simulation.get_membership(node).select_target(cell) == *members;
     // A member that has restarted repeatedly stays `Starting` for minutes.
     let is_host_preferred = get_replica_id(simulation, host) == members[0]
         || simulation.get_membership(host).get_peer_status(members[0]) == PeerStatus::Starting;

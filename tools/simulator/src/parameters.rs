@@ -8,6 +8,9 @@ use cellswarm_protocol::Settings;
 use crate::CpuCosts;
 use crate::random::Random;
 
+/// One in this many random runs has zones and placement rules.
+const ZONE_SEED_INTERVAL: u64 = 5;
+
 /// The default is a healthy swarm of boards with five replicas per cell.
 #[derive(Clone, Debug)]
 pub struct Parameters {
@@ -17,6 +20,8 @@ pub struct Parameters {
     pub directory_count: u32,
     /// Node `index` is in power domain `index % power_domain_count`.
     pub power_domain_count: usize,
+    /// Node `index` is in `zone-{index % zone_count}`. With 0, nodes have no zone.
+    pub zone_count: usize,
     pub first_node_weight: u32,
     pub grace_period: Duration,
     pub value_cache_bytes: usize,
@@ -82,6 +87,7 @@ impl Default for Parameters {
             replica_count: 5,
             directory_count: 1,
             power_domain_count: usize::MAX,
+            zone_count: 0,
             first_node_weight: DEFAULT_WEIGHT,
             grace_period: DEFAULT_GRACE_PERIOD,
             value_cache_bytes: Settings::DEFAULT_VALUE_CACHE_BYTES,
@@ -140,6 +146,10 @@ impl Parameters {
             5..=16 => parameters.force_paging(),
             _ => {}
         }
+        // A zone then has fewer members than replicas in some runs, and spare ones in others.
+        if parameters.seed.is_multiple_of(ZONE_SEED_INTERVAL) {
+            (parameters.zone_count, parameters.node_count) = (2, parameters.node_count + 2);
+        }
         parameters
     }
 
@@ -160,6 +170,7 @@ impl Parameters {
             replica_count,
             directory_count: random.draw_element(&[1, 1, 2]),
             power_domain_count: random.draw_element(&[3, 5, usize::MAX]),
+            zone_count: 0,
             first_node_weight: DEFAULT_WEIGHT,
             grace_period: random.draw_milliseconds(&[500, 2000, 8000]),
             value_cache_bytes: random.draw_element(&[0, 8 << 10, 16 << 20, 16 << 20]),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{BackupId, CellListQuery, RouteList, StartedBackup, StoredTokenPage};
+use cellswarm_api::{BackupId, CellListQuery, RouteList, RuleList, StartedBackup, StoredTokenPage};
 use cellswarm_client::{CellName, Client, Method};
 use cellswarm_types::{Value, codec};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -54,7 +54,10 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
     });
     let manifest = Manifest {
         types: types.collect(),
-        routes: export_routes(&client).await?,
+        routes: encode_entries(client.get_json::<RouteList>(paths::ROUTES).await?.routes)?,
+        placement_rules: encode_entries(
+            client.get_json::<RuleList>(paths::PLACEMENT_RULES).await?.rules,
+        )?,
         time_zone: Some(time_zone),
         time_sources: Some(time_sources),
         floating_addresses,
@@ -77,9 +80,8 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
     Ok(Report { cell_count, type_count: manifest.types.len(), file_bytes: writer.commit_file()? })
 }
 
-async fn export_routes(client: &Client) -> Result<BTreeMap<String, String>> {
-    let RouteList { routes } = client.get_json(paths::ROUTES).await?;
-    routes.into_iter().map(|(name, route)| Ok((name, serde_json::to_string(&route)?))).collect()
+fn encode_entries(entries: BTreeMap<String, impl Serialize>) -> Result<BTreeMap<String, String>> {
+    entries.into_iter().map(|(name, entry)| Ok((name, serde_json::to_string(&entry)?))).collect()
 }
 
 async fn export_tokens(client: &Client) -> Result<Vec<String>> {

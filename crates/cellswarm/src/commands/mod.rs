@@ -23,6 +23,7 @@ mod keygen;
 mod members;
 mod new;
 mod node;
+mod placement;
 mod reboot;
 mod recover;
 mod restore;
@@ -57,7 +58,7 @@ pub enum Command {
     Init(init::Arguments),
     /// Deploy or upgrade a cell type
     Deploy(deploy::Arguments),
-    /// Make one swarm, or all contexts, match a file of types, routes and the time zone
+    /// Make one swarm, or all contexts, match a file of types, routes, placement rules and the time zone
     Apply(apply::Arguments),
     /// List or roll back deployments
     Deployment(deployment::Arguments),
@@ -97,6 +98,8 @@ pub enum Command {
     Token(token::Arguments),
     /// Add, list or remove routes between MQTT topics and cells
     Route(route::Arguments),
+    /// Add, list or remove the rules that keep cells in a zone or on a node
+    Placement(placement::Arguments),
     /// Add, list or remove floating addresses, which survive the failure of a node
     Address(address::Arguments),
     /// Rotate the swarm key, or export its CA certificate
@@ -142,6 +145,7 @@ impl Command {
             Self::Recover(arguments) => recover::run(arguments).await,
             Self::Token(arguments) => token::run(arguments).await,
             Self::Route(arguments) => route::run(arguments).await,
+            Self::Placement(arguments) => placement::run(arguments).await,
             Self::Address(arguments) => address::run(arguments).await,
             Self::Key(arguments) => key::run(arguments).await,
             Self::Context(arguments) => context::run(arguments),

@@ -82,6 +82,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             }
             None => {
                 let pacer = transfer.create_pacer();
+                import_placement_rules(&client, &manifest).await?;
                 import_types_and_cells(&client, &pacer, &manifest, &mut backup).await?;
                 import_settings(&client, &manifest).await?;
                 if keep_tokens {
@@ -146,6 +147,27 @@ fn verify_records(mut reader: BackupReader) -> Result<VerifiedBackup> {
     }
     backup.highest_generation = backup.highest_generation.max(backup.reader.read_generation()?);
     Ok(backup)
+}
+
+/// Adds the rules that do not conflict with the destination's own, which were made for its zones.
+async fn import_placement_rules(client: &Client, manifest: &Manifest) -> Result<()> {
+    let own_rules = client.get_json::<cellswarm_api::RuleList>(paths::PLACEMENT_RULES).await?.rules;
+    for (name, rule) in
+        manifest.placement_rules.iter().filter(|(name, _)| !own_rules.contains_key(*name))
+    {
+        let path = format!("{}?force=true", format_path(paths::PLACEMENT_RULE, &[name]));
+        match client.send_bytes::<IgnoredAny>(Method::PUT, &path, rule.clone().into()).await {
+            Err(error) if error.get_code() == ErrorCode::Conflict => {
+                eprintln!(
+                    "Skipping the backup's placement rule {name}, which overlaps one of this swarm"
+                )
+            }
+            result => {
+                _ = result.with_context(|| format!("cannot restore placement rule {name}"))?
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The reader of `backup` must be at the end of `manifest`.

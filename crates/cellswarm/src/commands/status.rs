@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use cellswarm_api::{
-    CellCounts, FailureScenario, NodeStatus, SwarmStatus, ToleratedFailures, paths,
+    CellCounts, FailureScenario, NodeStatus, SwarmStatus, ToleratedFailures, ZoneLoss, ZoneStatus,
+    paths,
 };
 use cellswarm_client::Method;
 
@@ -19,6 +20,9 @@ pub struct Arguments {
     /// Count the cells that the loss of this rack would affect; may be repeated
     #[arg(long, value_name = "LABEL")]
     without_rack: Vec<String>,
+    /// Count the cells that the loss of this zone would affect; may be repeated
+    #[arg(long, value_name = "LABEL")]
+    without_zone: Vec<String>,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
@@ -27,8 +31,11 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.create_client()?;
-    let scenario =
-        FailureScenario { power_domains: arguments.without_power, racks: arguments.without_rack };
+    let scenario = FailureScenario {
+        power_domains: arguments.without_power,
+        racks: arguments.without_rack,
+        zones: arguments.without_zone,
+    };
     if scenario == FailureScenario::default() {
         return arguments
             .output
@@ -65,6 +72,9 @@ fn format_status(status: &SwarmStatus) -> String {
         String::new(),
         format_power_domains(&status.nodes),
     ];
+    if !status.zones.is_empty() {
+        lines.extend([String::new(), format_zones(&status.zones)]);
+    }
     if !status.hottest_cells.is_empty() {
         let rows = status
             .hottest_cells
@@ -96,6 +106,22 @@ fn format_power_domains(nodes: &[NodeStatus]) -> String {
         [power.to_owned(), format_node_counts(nodes.into_iter()), replica_count.to_string()]
     });
     format_table(["POWER", "NODES", "LIVE REPLICAS"], rows)
+}
+
+fn format_zones(zones: &[ZoneStatus]) -> String {
+    let rows = zones.iter().map(|zone| {
+        let ZoneLoss { ruled_cells, site_wide_cells, system_cells } = zone.loss;
+        [
+            zone.name.clone(),
+            zone.node_count.to_string(),
+            zone.rules.join(","),
+            format!("{} power domains", zone.tolerated_failures.power_domains),
+            format!(
+                "{ruled_cells} ruled, {site_wide_cells} site-wide and {system_cells} system cells"
+            ),
+        ]
+    });
+    format_table(["ZONE", "NODES", "RULES", "SURVIVES", "ITS LOSS STOPS"], rows)
 }
 
 fn format_node_counts<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> String {

@@ -7,6 +7,7 @@ mod cells;
 mod contexts;
 mod dev;
 mod many_cells;
+mod placement;
 mod project;
 mod scripts;
 mod subscriptions;

@@ -58,6 +58,7 @@ impl Control {
             let deployments =
                 catalog.types.iter().map(|(name, current)| (name.clone(), current.deployment));
             self.node.get_type_registry().set_catalog(catalog.revision, deployments);
+            self.node.set_placement_rules(catalog.placement_rules.clone(), catalog.revision);
             self.node.raise_catalog_version(revision);
         }
     }

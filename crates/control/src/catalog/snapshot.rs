@@ -1,10 +1,11 @@
 //! One immutable state of the catalog, and the difference between two states.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use cellswarm_api::DeploymentInfo;
+use cellswarm_membership::PlacementRules;
 use cellswarm_types::{KeyState, Table};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -52,7 +53,7 @@ impl CatalogEntries {
         self.0.byte_count()
     }
 
-    pub(super) fn get_revision(&self) -> u64 {
+    pub(crate) fn get_revision(&self) -> u64 {
         self.get(REVISION_KEY).unwrap_or(0)
     }
 
@@ -92,6 +93,7 @@ pub struct Catalog {
     pub entries: CatalogEntries,
     /// The current deployment of each type, parsed once because every call needs it.
     pub types: BTreeMap<String, DeploymentInfo>,
+    pub placement_rules: Arc<PlacementRules>,
     token_shards: BTreeMap<u8, CatalogEntries>,
 }
 
@@ -125,6 +127,7 @@ impl Catalog {
         for (_, deployment) in entries.scan_prefix::<DeploymentInfo>(DEPLOYMENT_PREFIX) {
             self.types.insert(deployment.type_name.clone(), deployment);
         }
+        self.placement_rules = crate::placement::load_placement_rules(&entries).into();
         (self.revision, self.entries) = (entries.get_revision(), entries);
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use cellswarm_api::{LostCell, RecoveryPage, RecoveryRequest, RecoverySource};
-use cellswarm_membership::{Member, Placement};
+use cellswarm_membership::{Availability, Member, Placement, RulePlacement};
 use cellswarm_protocol::list_directory_entries;
 use cellswarm_types::{
     CellError, CellName, Config, ErrorCode, Priority, ReplicaId, get_generation_start,
@@ -206,9 +206,19 @@ impl<'a> Coordinator<'a> {
         self.control.call_members(&self.survivors, &request, self.deadline).await.map(drop)
     }
 
-    async fn start_run(&self) -> Result<(Run, Placement), CellError> {
+    async fn start_run(&self) -> Result<(Run, (Placement, RulePlacement)), CellError> {
         let members = self.control.list_remaining_members(&self.destroyed)?;
-        let placement = Placement::new(&members, self.control.get_genesis()?.replica_count);
+        let mut zone_members = self.control.list_zone_members();
+        for other in &mut zone_members {
+            if !members.contains(&other.member) {
+                other.availability = Availability::Leaving;
+            }
+        }
+        let replica_count = self.control.get_genesis()?.replica_count;
+        let placement = (
+            Placement::new(&members, replica_count),
+            RulePlacement::new(&zone_members, replica_count),
+        );
         let generations =
             self.control.call_members(&self.survivors, &QueryGeneration, self.deadline).await?;
         let highest_generation = generations.into_iter().map(|(_, generation)| generation).max();
@@ -236,25 +246,27 @@ impl<'a> Coordinator<'a> {
     async fn install_cells(
         &self,
         run: Run,
-        placement: &Placement,
+        (site, zones): &(Placement, RulePlacement),
         survey: &Survey,
         names: &[CellName],
     ) -> Result<(), CellError> {
+        let rules = self.control.get_catalog().placement_rules.clone();
         let build_request = |name: &CellName| {
             let listed_cells = survey.values().take_while(|_| name.is_directory());
             let listed_cells = listed_cells.filter(|cell| !cell.is_in_directory);
             let entries =
                 listed_cells.filter_map(|cell| cell.name.clone().zip(cell.config.clone()));
-            let members = if name.is_directory() {
-                placement.select_directory_replicas(name.id())
-            } else {
-                placement.select_replicas(name.id())
-            };
+            let (members, rule_revision) =
+                (zones.select_replicas(site, &rules, name), rules.get_revision());
             Ok(InstallCell {
                 run,
                 name: name.clone(),
                 // The first epoch of a generation is reserved for the creation of empty cells.
-                config: Config { epoch: get_generation_start(run.generation) + 1, members },
+                config: Config {
+                    epoch: get_generation_start(run.generation) + 1,
+                    members,
+                    rule_revision,
+                },
                 source: survey.get(&name.id()).and_then(|cell| Some(cell.find_latest_copy()?.0)),
                 directory_entries: entries.filter(|(listed_name, _)| listed_name != name).collect(),
             })

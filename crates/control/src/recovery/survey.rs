@@ -101,7 +101,7 @@ mod tests {
     use super::*;
 
     fn create_config(epoch: u64, members: [u64; 3]) -> Config {
-        Config { epoch, members: members.into_iter().map(ReplicaId).collect() }
+        Config::new(epoch, members.into_iter().map(ReplicaId).collect())
     }
 
     fn create_header(config: Config, round: u64, version: u64) -> RecordHeader {

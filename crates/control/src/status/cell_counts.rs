@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::is_live_member;
+use super::zones::{ZoneLossCounter, ZoneLosses};
 use crate::{Control, Deadline, PeerService, ServiceId};
 
 const MAX_EXAMPLES: usize = 10;
@@ -31,8 +32,9 @@ pub(super) struct MissingCellSearch {
     result: watch::Receiver<Option<(CellCounts, Option<Instant>)>>,
 }
 
-/// False if too few replica IDs are absent to form a config, or placement avoids that config.
-fn may_lack_replica_set(members: &[Member], replica_count: usize) -> bool {
+/// False if too few replica IDs are absent to form a config, or placement avoids that config. A
+/// rule can keep all replicas in one power domain.
+fn may_lack_replica_set(members: &[Member], replica_count: usize, has_rules: bool) -> bool {
     let get_domain = |member: &Member| member.profile.power.as_deref().map(normalize_label);
     let (live, absent): (Vec<_>, Vec<_>) =
         members.iter().partition(|member| is_live_member(member));
@@ -41,6 +43,7 @@ fn may_lack_replica_set(members: &[Member], replica_count: usize) -> bool {
     let domains: Vec<_> = absent.into_iter().chain(retired).map(get_domain).collect();
     domains.len() >= replica_count
         && (live.len() < replica_count
+            || has_rules
             || domains.iter().any(|domain| domain.is_none() || *domain != domains[0]))
 }
 
@@ -54,7 +57,8 @@ impl Control {
     pub(super) async fn count_missing_cells(self: &Arc<Self>) -> CellCounts {
         let mut members = Vec::clone(&self.get_members());
         let replica_count = self.get_genesis().map_or(usize::MAX, |genesis| genesis.replica_count);
-        if !may_lack_replica_set(&members, replica_count) {
+        let has_rules = !self.get_catalog().placement_rules.is_empty();
+        if !may_lack_replica_set(&members, replica_count, has_rules) {
             return CellCounts::default();
         }
         members.retain(is_live_member);
@@ -109,14 +113,14 @@ impl Control {
         _caller: ReplicaId,
         scenario: FailureScenario,
     ) -> Result<CellCounts, CellError> {
-        self.count_cells(&scenario, &self.get_members()).await
+        Ok(self.count_cells(&scenario, &self.get_members()).await?.0)
     }
 
     pub(super) async fn count_cells(
         &self,
         scenario: &FailureScenario,
         members: &[Member],
-    ) -> Result<CellCounts, CellError> {
+    ) -> Result<(CellCounts, ZoneLosses), CellError> {
         let local_replica = self.node.get_replica_id();
         let profiles =
             members.iter().filter(|member| is_live_member(member)).map(|member| &member.profile);
@@ -133,7 +137,10 @@ impl Control {
                 .then_some((name, config))
         });
         let mut counts = CellCounts::default();
+        let rules = self.get_catalog().placement_rules.clone();
+        let mut zone_counter = ZoneLossCounter::new(&rules, members);
         for (name, config) in counted_cells.await? {
+            zone_counter.add_cell(&name, &config);
             let mut cell =
                 CellCounts { total: 1, system: name.is_system().into(), ..CellCounts::default() };
             match config.members.iter().filter(|member| surviving.contains(member)).count() {
@@ -147,7 +154,7 @@ impl Control {
             }
             counts = merge_counts(counts, cell);
         }
-        Ok(counts)
+        Ok((counts, zone_counter.losses))
     }
 }
 
@@ -190,12 +197,14 @@ pub(super) fn validate_scenario(
             None => Ok(()),
         };
     check_labels("power", &scenario.power_domains, |profile| profile.power.as_ref())?;
-    check_labels("rack", &scenario.racks, |profile| profile.rack.as_ref())
+    check_labels("rack", &scenario.racks, |profile| profile.rack.as_ref())?;
+    check_labels("zone", &scenario.zones, |profile| profile.zone.as_ref())
 }
 
 fn is_affected(profile: &Profile, scenario: &FailureScenario) -> bool {
     scenario.power_domains.iter().any(|label| is_same_domain(profile.power.as_ref(), label))
         || scenario.racks.iter().any(|label| is_same_domain(profile.rack.as_ref(), label))
+        || scenario.zones.iter().any(|label| is_same_domain(profile.zone.as_ref(), label))
 }
 
 fn is_same_domain(member_label: Option<&String>, label: &str) -> bool {

@@ -7,12 +7,13 @@ mod cell_counts;
 mod diagnosis;
 mod missing_cells;
 mod report;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_api::{CellCounts, FailureScenario, NodeStatus, SwarmStatus, ToleratedFailures};
+use cellswarm_api::{CellCounts, FailureScenario, NodeStatus, SwarmStatus};
 use cellswarm_membership::{Member, Mode, Placement};
 use cellswarm_types::{CellError, ErrorCode, LatencyHistogram, Priority, ReplicaId};
 use futures_util::{StreamExt, stream};
@@ -59,11 +60,19 @@ impl Control {
                 || reports.len() != count_live_members(&members);
         let replica_count =
             self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
+        let mut zone_losses = zones::ZoneLosses::new();
+        for (zone, loss) in reports.values().flat_map(|report| &report.zone_losses) {
+            *zone_losses.entry(zone.clone()).or_default() += *loss;
+        }
         let mut status = build_status(&members, replica_count, reports);
+        let rules = &self.get_catalog().placement_rules;
+        let zone_findings =
+            zones::describe_zones(&mut status, rules, &self.list_zone_members(), &zone_losses);
         status.cells = cell_counts::merge_counts(missing_cells, status.cells);
         status.floating_addresses = self.describe_floating_addresses(&status.nodes);
         status.time = self.get_time_status().await.unwrap_or_default();
         status.findings = diagnosis::diagnose_swarm(&status);
+        status.findings.extend(zone_findings);
         status.findings.splice(..0, self.get_catalog().diagnose_restore());
         *cache = Some((
             Instant::now() + Duration::from_millis(status.refresh_interval_ms),
@@ -143,11 +152,7 @@ fn build_status(
     let mut status = SwarmStatus {
         refresh_interval_ms: refresh_interval.as_millis() as u64,
         replica_count,
-        tolerated_failures: ToleratedFailures {
-            nodes: tolerance.tolerated_node_failure_count,
-            power_domains: tolerance.power.tolerated_failure_count,
-            racks: tolerance.rack.tolerated_failure_count,
-        },
+        tolerated_failures: zones::describe_tolerance(tolerance),
         ..SwarmStatus::default()
     };
     let (mut latency, live_member_count) =

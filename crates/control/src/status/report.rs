@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::cell_counts::hash_live_members;
 use super::count_live_members;
+use super::zones::ZoneLosses;
 use crate::{Control, PeerService, ServiceId};
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,6 +32,7 @@ impl PeerService for ReportRequest {
 pub(super) struct NodeReport {
     pub health: NodeHealth,
     pub cells: CellCounts,
+    pub zone_losses: ZoneLosses,
     /// Of the members with which `cells` was counted.
     pub live_members_hash: u64,
     pub live_member_count: usize,
@@ -49,6 +51,7 @@ pub(super) struct Sample {
     statistics: NodeStatistics,
     network: NodeNetwork,
     cells: CellCounts,
+    zone_losses: ZoneLosses,
     live_members_hash: u64,
     live_member_count: usize,
     message_counts: BTreeMap<CellName, u64>,
@@ -83,7 +86,7 @@ impl Control {
             let is_used = replica.message_count > 0 && !replica.header.name.is_system();
             is_used.then_some((replica.header.name, replica.message_count))
         });
-        let (statistics, cells, used_cells) = tokio::try_join!(
+        let (statistics, (cells, zone_losses), used_cells) = tokio::try_join!(
             self.node.get_statistics(),
             self.count_cells(&scenario, &members),
             used_cells
@@ -96,6 +99,7 @@ impl Control {
             network: self.describe_network(),
             statistics,
             cells,
+            zone_losses,
             live_members_hash: hash_live_members(&members),
             live_member_count: count_live_members(&members),
             message_counts,
@@ -143,6 +147,7 @@ fn build_report(previous: &Sample, current: &Sample) -> NodeReport {
     NodeReport {
         health,
         cells: current.cells.clone(),
+        zone_losses: current.zone_losses.clone(),
         live_members_hash: current.live_members_hash,
         live_member_count: current.live_member_count,
         errors_per_second: get_rate(|node| {

@@ -16,6 +16,7 @@ mod message;
 mod probe;
 mod snapshot;
 mod sync;
+mod targets;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -96,6 +97,8 @@ pub struct Membership {
     join_budget: RateBucket,
     swarm_time: SwarmTime,
     catalog_version: u64,
+    /// The revision of the catalog from which the placement rules are.
+    rule_catalog_revision: u64,
     catalog_version_state: catalog_version::CatalogVersionState,
     probes: probe::ProbeState,
     broadcasts: broadcast::BroadcastState,
@@ -136,6 +139,7 @@ impl Membership {
             join_budget: RateBucket::default(),
             swarm_time: 0,
             catalog_version: 0,
+            rule_catalog_revision: 0,
             catalog_version_state: Default::default(),
             probes: Default::default(),
             broadcasts: Default::default(),
@@ -263,6 +267,7 @@ impl Membership {
         self.table.apply_genesis(genesis);
     }
 
+    /// Returns the target that `cell` has without a rule. See [`Self::select_target`].
     pub fn select_replicas(&self, cell: CellId) -> ReplicaSet {
         self.table.select_replicas(cell)
     }

@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use cellswarm_types::{ReplicaId, SwarmTime};
-use serde::{Deserialize, Deserializer, Serialize};
+use cellswarm_types::{ReplicaId, SwarmTime, codec};
+use serde::{Deserialize, Serialize};
 
 use super::expiry::RETENTION_MS;
 use super::{Membership, Source};
@@ -21,14 +21,8 @@ pub struct Snapshot {
     removed_replicas: Vec<ReplicaId>,
     deleted_addresses: VecDeque<SocketAddr>,
     /// Parallel to `members`. A file of a disk format before 6 ends before this field.
-    #[serde(deserialize_with = "deserialize_zones")]
+    #[serde(deserialize_with = "codec::deserialize_appended_field")]
     zones: Vec<Option<String>>,
-}
-
-fn deserialize_zones<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Vec<Option<String>>, D::Error> {
-    Ok(Vec::deserialize(deserializer).unwrap_or_default())
 }
 
 /// The disk format of a [`Member`], which is independent of its wire format.
@@ -136,8 +130,6 @@ impl Membership {
 
 #[cfg(test)]
 mod tests {
-    use cellswarm_types::codec;
-
     use super::*;
 
     #[test]

@@ -136,24 +136,64 @@ impl Placement {
     /// count only if the members are fewer. Allocates only if the result exceeds 5 replicas.
     pub fn select_replicas(&self, cell: CellId) -> ReplicaSet {
         let mut selected = Choices::new();
-        if let Some(neighbors) = &self.neighbors {
-            let host = self.select_host(cell);
-            let followers = neighbors.rank_followers(cell, host.index).take(self.target_size - 1);
-            let indices = std::iter::once(host.index).chain(followers);
-            selected.extend(indices.zip(0..).map(|(index, cost)| Choice { cost, index }));
+        if self.neighbors.is_some() {
+            selected = self.select_neighbors(cell, self.select_host(cell).index);
         }
-        self.complete_target(cell, selected)
+        self.complete_target(cell, selected, 0)
+    }
+
+    /// Returns a target that starts with `host`, or `None` if that is not one of the members.
+    pub(crate) fn select_replicas_with_host(
+        &self,
+        cell: CellId,
+        host: ReplicaId,
+    ) -> Option<ReplicaSet> {
+        let selected = self.select_neighbors(cell, self.find_candidate(host)?);
+        let mut target = self.complete_target(cell, selected, 1);
+        // Where power domains cross racks, no selection with this host may fit the caps.
+        self.extend_target(cell, &mut target, self.target_size);
+        Some(target)
+    }
+
+    /// Appends the best-ranked members until `target` has `size`, exceeding caps only if none fits.
+    pub(crate) fn extend_target(&self, cell: CellId, target: &mut ReplicaSet, size: usize) {
+        while target.len() < size {
+            let indices: SmallVec<[_; 7]> =
+                target.iter().filter_map(|&member| self.find_candidate(member)).collect();
+            let find_best = |kinds: &[usize]| {
+                let can_add = |index| self.can_add_member(indices.iter().copied(), index, kinds);
+                self.rank_members(cell, can_add).first().copied()
+            };
+            let Some(best) = [&[POWER, RACK][..], &[POWER], &[]].into_iter().find_map(find_best)
+            else {
+                return;
+            };
+            target.push(self.candidates[best.index].replica);
+        }
+    }
+
+    /// Returns member `host_index` and the neighbors that follow `cell`.
+    fn select_neighbors(&self, cell: CellId, host_index: usize) -> Choices {
+        let followers =
+            self.neighbors.iter().flat_map(|graph| graph.rank_followers(cell, host_index));
+        let indices = std::iter::once(host_index).chain(followers.take(self.target_size - 1));
+        indices.zip(0..).map(|(index, cost)| Choice { cost, index }).collect()
+    }
+
+    fn find_candidate(&self, replica: ReplicaId) -> Option<usize> {
+        self.candidates.iter().position(|candidate| candidate.replica == replica)
     }
 
     /// Returns the target of a directory cell. It ignores neighbors, because nothing else records
     /// where the cell is, so a change of members must change its target as little as possible.
     pub fn select_directory_replicas(&self, cell: CellId) -> ReplicaSet {
-        self.complete_target(cell, Choices::new())
+        self.complete_target(cell, Choices::new(), 0)
     }
 
-    fn complete_target(&self, cell: CellId, mut selected: Choices) -> ReplicaSet {
+    /// `fixed_slots` is a bit mask of the choices that must stay.
+    fn complete_target(&self, cell: CellId, mut selected: Choices, fixed_slots: u64) -> ReplicaSet {
         while selected.len() < self.target_size
-            && self.extend_selection(cell, &mut selected, &mut 0)
+            && self.extend_selection(cell, &mut selected, &mut { fixed_slots })
         {}
         selected.sort_unstable();
         selected.iter().map(|choice| self.candidates[choice.index].replica).collect()
@@ -172,8 +212,7 @@ impl Placement {
         }
         let mut accepted = SmallVec::<[usize; 7]>::new();
         for &member in members {
-            let index = self.candidates.iter().position(|candidate| candidate.replica == member);
-            accepted.extend(index.filter(|&index| {
+            accepted.extend(self.find_candidate(member).filter(|&index| {
                 self.can_add_member(accepted.iter().copied(), index, &[POWER, RACK])
             }));
         }

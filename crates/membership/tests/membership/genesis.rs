@@ -21,7 +21,7 @@ fn directory_cells_start_at_their_targets() {
     assert_eq!(genesis.validate(), Ok(()));
     let placement = Placement::without_neighbors(&genesis.members, 5);
     let expected = (0..256).map(CellName::new_directory).map(|name| {
-        let config = Config { epoch: 0, members: placement.select_replicas(name.id()) };
+        let config = Config::new(0, placement.select_replicas(name.id()));
         (name, config)
     });
     assert!(genesis.derive_directory_configs().eq(expected));

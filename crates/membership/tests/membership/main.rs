@@ -9,3 +9,4 @@ mod measurements;
 mod neighbors;
 mod network;
 mod placement;
+mod rules;

@@ -126,7 +126,7 @@ impl ClaimRequest {
             && (server.has_member_recently_returned() || server.may_have_stale_catalog())
         {
             let cell = get_shard_cell(record.client_key.get_shard_index());
-            let mut nodes = server.control.node().select_replicas(cell.id()).await?;
+            let mut nodes = server.control.node().select_replicas(&cell).await?;
             nodes.push(other.node);
             Box::pin(server.fetch_announcements(record.client_key, &nodes)).await;
         }

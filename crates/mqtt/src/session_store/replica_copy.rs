@@ -75,7 +75,7 @@ impl ReplicaCopy {
 impl MqttServer {
     pub(crate) async fn find_newest_copy(&self, client_key: ClientKey) -> Option<ReplicaCopy> {
         let (node, cell) = (self.control.node(), get_shard_cell(client_key.get_shard_index()));
-        let replicas = node.select_replicas(cell.id()).await.ok()?;
+        let replicas = node.select_replicas(&cell).await.ok()?;
         let reads = replicas
             .into_iter()
             .map(|replica| self.query_replica_copy(replica, client_key, READ_TIMEOUT));

@@ -104,7 +104,7 @@ impl Transaction<'_> {
                 // A cell of this name may have existed before a restore or recovery of the directory, and
                 // the new one's fencing tokens must be higher.
                 let epoch = get_generation_start(get_generation(self.new_version));
-                let config = Config { epoch, members: config.members.clone() };
+                let config = Config { epoch, ..config.clone() };
                 let (mut entry, floor) = (encode(&(name, &config)), self.get_initial_floor());
                 floor.inspect(|floor| encode_into(floor, &mut entry));
                 self.set(Section::State, &get_key(name.id()), Some(entry.into()));

@@ -383,13 +383,17 @@ impl Host {
         queue: &mut VecDeque<Delivery>,
         mut delivery: Delivery,
     ) -> Result<(), Blocked> {
-        // An ingress that was cut off may have chosen replicas that have since been replaced.
+        // An ingress that was cut off may have chosen replicas that have since been replaced, or
+        // have applied earlier placement rules.
         if let Operation::Register { name, config } = &mut delivery.forwarded.request.operation
-            && !config.members.iter().all(|&member| context.is_alive(member))
+            && context.environment.has_rules_of_revision(config.rule_revision)
+            && (config.rule_revision < context.environment.get_rule_revision()
+                || !config.members.iter().all(|&member| context.is_alive(member)))
         {
-            let target = context.environment.select_replicas(name.id());
+            let target = context.environment.select_replicas(name);
             if target.len() == config.members.len() {
                 config.members = target;
+                config.rule_revision = context.environment.get_rule_revision();
             }
         }
         let previous_version = self.version;

@@ -65,7 +65,7 @@ impl Ingress {
             }
             *next_search_at = now + SEARCH_INTERVAL;
         }
-        let target = context.environment.select_replicas(cell);
+        let target = context.environment.select_replicas(&pending.submission.request.cell);
         let is_directory = pending.submission.request.cell.is_directory();
         let is_lost = self.get_config(replicas, cell).map_or(
             is_directory || pending.stage == Stage::AwaitingDirectory,
@@ -144,7 +144,8 @@ impl Ingress {
             && target.len() == context.settings.replica_count
             && !pending.is_target_full
         {
-            let config = Config { epoch: 0, members: target };
+            let rule_revision = context.environment.get_rule_revision();
+            let config = Config { epoch: 0, members: target, rule_revision };
             if is_mutation_active("create_without_directory") {
                 return self.install_first_config(
                     context,
@@ -206,7 +207,7 @@ impl Ingress {
         let Request { cell: name, operation, .. } = &pending.submission.request;
         let creates_cell = needs_cell(&pending.submission.request);
         let has_too_few_members = || {
-            let target = context.environment.select_replicas(name.id());
+            let target = context.environment.select_replicas(name);
             (1..context.settings.replica_count).contains(&target.len())
         };
         let error = match result.and_then(|response| response.decode_body()) {

@@ -74,9 +74,13 @@ impl Ingress {
         replicas: &ReplicaTable,
         cell: CellId,
     ) -> ReplicaSet {
-        match self.get_config(replicas, cell) {
-            Some(config) => config.members.clone(),
-            None => context.environment.select_replicas(cell),
+        if let Some(config) = self.get_config(replicas, cell) {
+            return config.members.clone();
+        }
+        let mut counters = self.counters_by_cell.get(&cell).into_iter().flatten();
+        match counters.find_map(|counter| self.pending.get(counter)) {
+            Some(pending) => context.environment.select_replicas(&pending.submission.request.cell),
+            None => context.environment.select_replicas_by_id(cell),
         }
     }
 

@@ -192,7 +192,7 @@ impl Ingress {
         }
         let (deadline, has_searched) = (pending.submission.deadline, pending.has_searched());
         let may_have_moved = || {
-            let target = context.environment.select_replicas(pending.cell);
+            let target = context.environment.select_replicas(&pending.submission.request.cell);
             target.iter().any(|&peer| !members.contains(&peer) && context.is_alive(peer))
         };
         if !has_searched && self.get_config(replicas, pending.cell).is_some() && may_have_moved() {

@@ -97,10 +97,14 @@ impl PackedReplica {
     }
 
     /// False only if a visit of maintenance would find nothing to do.
-    pub fn needs_maintenance(&self, context: &Context) -> bool {
+    pub fn needs_maintenance(
+        &self,
+        context: &Context,
+        get_name: impl FnOnce() -> CellName,
+    ) -> bool {
         match self.role {
             PackedRole::Dormant { .. } => {
-                !self.is_on_target && is_move_possible(context, self.cell, &self.config)
+                !self.is_on_target && is_move_possible(context, &get_name(), &self.config)
             }
             PackedRole::Follower { host_seen_at, .. } => {
                 !self.trusts_host(context, self.promised.proposer, host_seen_at)
@@ -131,7 +135,7 @@ impl PackedReplica {
 }
 
 /// True if the cell is off its target, and that target has the members for a step toward it.
-pub(crate) fn is_move_possible(context: &Context, cell: CellId, config: &Config) -> bool {
+pub(crate) fn is_move_possible(context: &Context, cell: &CellName, config: &Config) -> bool {
     let target = context.environment.select_replicas(cell);
     let mut incoming = target.iter().filter(|&&member| !config.contains(member)).peekable();
     target != config.members

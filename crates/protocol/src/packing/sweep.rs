@@ -1,6 +1,6 @@
 //! Wakes the packed replicas that need maintenance, a limited number at a time.
 
-use cellswarm_types::{CellId, Timestamp};
+use cellswarm_types::{CellId, CellName, Timestamp};
 
 use super::slot::TargetState;
 use super::table::SlotIndex;
@@ -73,16 +73,19 @@ impl PackedSweep {
             for slot in 0..bucket.slots.len() {
                 let index = SlotIndex { bucket: self.bucket_index, slot };
                 let mut replica = table.decode_entry(index).replica;
-                let flags = &mut table.get_slot_mut(index).flags;
                 if has_new_placement {
-                    let target = context.environment.select_replicas(replica.cell);
+                    let target = context
+                        .environment
+                        .select_replicas(&table.decode_entry(index).decode_name());
                     replica.is_on_target = target == replica.config.members;
-                    flags.set_target_state(match replica.is_on_target {
+                    table.get_slot_mut(index).flags.set_target_state(match replica.is_on_target {
                         true => TargetState::Reached,
                         false => TargetState::Changed,
                     });
                 }
-                if self.try_start_turn(context, &replica, flags.get_target_state()) {
+                let target_state = table.get_slot_mut(index).flags.get_target_state();
+                let get_name = || table.decode_entry(index).decode_name();
+                if self.try_start_turn(context, &replica, get_name, target_state) {
                     cells.push(replica.cell);
                 }
             }
@@ -94,6 +97,7 @@ impl PackedSweep {
         &mut self,
         context: &Context,
         replica: &PackedReplica,
+        get_name: impl FnOnce() -> CellName,
         target_state: TargetState,
     ) -> bool {
         let (role_index, timeout) = match replica.role {
@@ -107,7 +111,8 @@ impl PackedSweep {
             PackedRole::Host { .. } => (2, MAINTENANCE_TIMEOUT),
         };
         let cells = &mut self.woken_cells[role_index];
-        let starts_turn = cells.len() < MAX_WOKEN_CELLS && replica.needs_maintenance(context);
+        let starts_turn =
+            cells.len() < MAX_WOKEN_CELLS && replica.needs_maintenance(context, get_name);
         cells.extend(starts_turn.then_some((replica.cell, context.now + timeout)));
         starts_turn
     }

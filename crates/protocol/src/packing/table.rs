@@ -11,7 +11,8 @@ use crate::record::VoteSet;
 /// The buckets double at this mean length. Larger ones would fragment the heap, because each
 /// reallocation leaves a hole that small objects fill in part.
 const MAX_MEAN_BUCKET_LENGTH: usize = 64;
-/// One number has a flag for the promise, the member count, and above them the lagging ranks.
+/// One number has a flag for the promise, the member count, this flag, and the lagging ranks.
+const RULE_REVISION_FLAG: u64 = 1 << 6;
 const LAGGING_RANKS_SHIFT: u32 = 7;
 
 #[derive(Default)]
@@ -93,13 +94,16 @@ impl PackedTable {
             }
             PackedRole::Host { lagging_ranks } => (SlotRole::Host, None, lagging_ranks),
         };
-        let Config { epoch, members } = config;
+        let Config { epoch, members, rule_revision } = config;
         let mut entry = Vec::with_capacity(64);
         let has_later_promise = *promised != accepted.ballot;
         let shape = u64::from(has_later_promise)
             | (members.len() as u64) << 1
+            | (RULE_REVISION_FLAG * u64::from(*rule_revision > 0))
             | u64::from(lagging_ranks.0) << LAGGING_RANKS_SHIFT;
-        [*epoch, shape].into_iter().for_each(|number| append_varint(number, &mut entry));
+        let numbers =
+            [*epoch, shape].into_iter().chain((*rule_revision > 0).then_some(*rule_revision));
+        numbers.for_each(|number| append_varint(number, &mut entry));
         members
             .iter()
             .for_each(|&member| append_varint(self.intern_replica_id(member), &mut entry));
@@ -227,7 +231,8 @@ impl PackedTable {
             || decode_varint(&mut remainder).expect("`insert_replica` has encoded the entry");
         let (epoch, shape) = (read_number(), read_number());
         let lagging_ranks = shape >> LAGGING_RANKS_SHIFT;
-        let member_count = (shape % (1 << LAGGING_RANKS_SHIFT)) >> 1;
+        let member_count = (shape % RULE_REVISION_FLAG) >> 1;
+        let rule_revision = if shape & RULE_REVISION_FLAG == 0 { 0 } else { read_number() };
         let members = (0..member_count).map(|_| self.replica_ids[read_number() as usize]).collect();
         let mut read_ballot =
             || Ballot { round: read_number(), proposer: self.replica_ids[read_number() as usize] };
@@ -244,7 +249,7 @@ impl PackedTable {
         };
         let replica = PackedReplica {
             cell: slot.cell,
-            config: Config { epoch, members },
+            config: Config { epoch, members, rule_revision },
             promised,
             accepted: ValueId { ballot, version: slot.version },
             status: slot.flags.get_status(),

@@ -1,15 +1,18 @@
 //! What maintenance does for one replica, so that every cell, idle or not, has a host, is hosted
 //! by its preferred member, has current followers, and is stored on its target.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
-use cellswarm_types::{Ballot, PeerStatus, ReplicaId, Timestamp, ValueStatus};
+use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::{Ballot, Config, PeerStatus, ReplicaId, ReplicaSet, Timestamp, ValueStatus};
 
 use super::reconfiguration::plan_next_config;
 use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
 use crate::host_balancer::MessageRate;
 use crate::message::RegisterMessage;
+use crate::move_pacer::PACED_MOVE_PRIORITY;
 use crate::packing::{DORMANCY_DELAY, MOVE_TIMEOUT, is_move_possible};
 use crate::takeover::RANK_DELAY;
 
@@ -47,7 +50,7 @@ pub(super) struct MaintenanceState {
     needs_move: bool,
     optional_move_deadline: Timestamp,
     /// The placement version for which `is_on_target` and `needs_move` hold.
-    placement_version: Option<u64>,
+    placement_version: Option<NonZeroU64>,
     /// When a host was last known to exist.
     host_seen_at: Option<Timestamp>,
     /// Since when a check of the host has been necessary.
@@ -55,12 +58,19 @@ pub(super) struct MaintenanceState {
     next_action_at: Timestamp,
     /// The host's message count at the last visit.
     message_count: u64,
+    /// The messages that the host has handled between the last two visits.
+    recent_message_count: u16,
     /// The last visit that found a new message or placement.
     last_used_at: Timestamp,
     /// The versions that a follower has accepted since the last visit.
     accepted_version_count: u16,
     /// The visits for which a follower still keeps the value in memory.
     standby_visit_count: u8,
+}
+
+/// Returns the placement version plus one, whose `Option` takes no further bytes of each replica.
+fn encode_placement_version(context: &Context) -> Option<NonZeroU64> {
+    NonZeroU64::new(context.environment.get_placement_version() + 1)
 }
 
 impl MaintenanceState {
@@ -92,8 +102,7 @@ impl MaintenanceState {
     }
 
     pub fn is_known_on_target(&self, context: &Context) -> bool {
-        self.is_on_target
-            && self.placement_version == Some(context.environment.get_placement_version())
+        self.is_on_target && self.placement_version == encode_placement_version(context)
     }
 
     pub fn is_standby(&self) -> bool {
@@ -135,7 +144,7 @@ impl MaintenanceState {
 
 impl Replica {
     pub fn run_maintenance(&mut self, context: &mut Context, budget: &mut MaintenanceBudget) {
-        let placement_version = Some(context.environment.get_placement_version());
+        let placement_version = encode_placement_version(context);
         if self.maintenance.placement_version != placement_version {
             self.maintenance.placement_version = placement_version;
             self.maintenance.last_used_at = context.now;
@@ -155,13 +164,15 @@ impl Replica {
                 let previous_count =
                     std::mem::replace(&mut self.maintenance.message_count, host.message_count);
                 let message_count = host.message_count.saturating_sub(previous_count);
+                self.maintenance.recent_message_count =
+                    message_count.try_into().unwrap_or(u16::MAX);
                 if message_count > 0 {
                     self.maintenance.last_used_at = context.now;
                 }
                 let rate = context.node.balancer.compute_rate(message_count);
                 if self.maintenance.is_moving(context.now) {
                     // The answers arrive before `start_repair` needs them.
-                    let target = context.environment.select_replicas(self.record.cell);
+                    let target = context.environment.select_replicas(&self.record.header().name);
                     target
                         .iter()
                         .chain(&self.record.config().members)
@@ -210,15 +221,23 @@ impl Replica {
         }
     }
 
+    fn select_target(&self, context: &Context) -> ReplicaSet {
+        context.environment.select_replicas(&self.record.header().name)
+    }
+
     fn compare_with_target(&mut self, context: &Context) {
-        let target = context.environment.select_replicas(self.record.cell);
+        let target = self.select_target(context);
         let members = &self.record.config().members;
         self.maintenance.is_on_target = target == *members;
         self.maintenance.needs_move = target != *members
             && (target.first() != members.first()
                 || members.iter().all(|member| target.contains(member))
                 || self.needs_exact_target()
-                || context.environment.count_misplaced_members(members, &target) > 0);
+                || context.environment.count_misplaced_members(
+                    &self.record.header().name,
+                    members,
+                    &target,
+                ) > 0);
     }
 
     /// Nodes look for a system cell at its target, and a deleted cell becomes dormant only there.
@@ -234,7 +253,7 @@ impl Replica {
             && !self.maintenance.is_on_target
             && self.get_host().is_some()
             && context.now - self.maintenance.optional_move_deadline >= OPTIONAL_MOVE_BACKOFF
-            && context.environment.select_replicas(self.record.cell).iter().any(is_incoming)
+            && self.select_target(context).iter().any(is_incoming)
         {
             budget.allows_optional_move = false;
             self.maintenance.optional_move_deadline = context.now + OPTIONAL_MOVE_TIMEOUT;
@@ -284,7 +303,7 @@ impl Replica {
             || !self.record.is_persisted(context)
             || (!self.is_on_target()
                 && idle_time < MOVE_TIMEOUT
-                && is_move_possible(context, self.record.cell, &header.config))
+                && is_move_possible(context, &header.name, &header.config))
         {
             return false;
         }
@@ -354,7 +373,7 @@ impl Replica {
             && !needs_periodic_check;
         let needs_no_host = header.is_dormant()
             && (self.maintenance.is_on_target
-                || !is_move_possible(context, self.record.cell, &header.config));
+                || !is_move_possible(context, &header.name, &header.config));
         if is_host_trusted || awaits_first_state || needs_no_host {
             self.maintenance.check_needed_since = None;
             return false;
@@ -383,7 +402,7 @@ impl Replica {
             return;
         }
         // No campaign can succeed, but the cell may have moved on while this replica was away.
-        let mut peers = context.environment.select_replicas(self.record.cell);
+        let mut peers = self.select_target(context);
         peers.extend_from_slice(&config.members);
         peers.retain(|&mut peer| peer != context.local_replica() && context.is_alive(peer));
         if let Some(index) = (context.draw_random() as usize).checked_rem(peers.len()) {
@@ -459,15 +478,31 @@ impl Replica {
         !context.is_draining() && context.is_transferring(member, self.record.cell, true)
     }
 
-    /// If this host has a repair to make, returns the number of live members that are up to date.
+    pub fn count_recent_messages(&self) -> u16 {
+        self.maintenance.recent_message_count
+    }
+
+    /// If this host has a repair to make, returns the number of live members that are up to date, or
+    /// [`PACED_MOVE_PRIORITY`].
     pub fn get_repair_priority(&self, context: &Context) -> Option<usize> {
         let replication = &self.get_host()?.replication;
         let live_members =
             self.record.config().members.iter().filter(|&&member| context.is_alive(member));
         let current_count =
             live_members.clone().filter(|&&member| replication.is_current(member)).count();
-        (self.maintenance.is_moving(context.now) || current_count < live_members.count())
-            .then_some(current_count)
+        let is_moving = self.maintenance.is_moving(context.now);
+        let members = &self.record.config().members;
+        let is_staying = |&member: &ReplicaId| {
+            !matches!(context.get_status(member), PeerStatus::Draining | PeerStatus::Degraded)
+        };
+        if is_moving
+            && context.environment.get_rule_revision() > 0
+            && current_count == members.len()
+            && members.iter().all(is_staying)
+        {
+            return Some(PACED_MOVE_PRIORITY);
+        }
+        (is_moving || current_count < live_members.count()).then_some(current_count)
     }
 
     /// If this replica is the host, returns a live member that it must catch up.
@@ -503,13 +538,21 @@ impl Replica {
         {
             return;
         }
-        let target = context.environment.select_replicas(self.record.cell);
+        // Hosts with different rules would move the cell back and forth.
+        if !context.environment.has_rules_of_revision(config.rule_revision)
+            && !is_mutation_active("move_by_older_rules")
+        {
+            return;
+        }
+        let name = &self.record.header().name;
+        let target = context.environment.select_replicas(name);
         if target.len() < context.settings.replica_count {
             return;
         }
         let is_current = |member| context.can_vote(member) && host.replication.is_current(member);
-        let count_misplaced =
-            |members: &[ReplicaId]| context.environment.count_misplaced_members(members, &target);
+        let count_misplaced = |members: &[ReplicaId]| {
+            context.environment.count_misplaced_members(name, members, &target)
+        };
         if let Some(next) = plan_next_config(
             config,
             &target,
@@ -518,7 +561,8 @@ impl Replica {
             |member| context.can_vote(member),
             is_current,
         ) {
-            host.propose_seal(context, &mut self.record, next);
+            let rule_revision = next.rule_revision.max(context.environment.get_rule_revision());
+            host.propose_seal(context, &mut self.record, Config { rule_revision, ..next });
             context.node.statistics.reconfigurations_total += 1;
         }
     }

@@ -62,8 +62,9 @@ impl Replica {
             return None;
         }
         let packed = self.pack_state(context)?;
-        (idle_duration >= MAINTENANCE_TIMEOUT || !packed.needs_maintenance(context))
-            .then_some(packed)
+        (idle_duration >= MAINTENANCE_TIMEOUT
+            || !packed.needs_maintenance(context, || self.record.header().name.clone()))
+        .then_some(packed)
     }
 
     /// False if the replica, once packed, would not be woken again.
@@ -71,7 +72,9 @@ impl Replica {
         if self.record.header().status.is_deleted() && self.is_on_target() {
             return false;
         }
-        self.pack_state(context).is_none_or(|packed| packed.needs_maintenance(context))
+        self.pack_state(context).is_none_or(|packed| {
+            packed.needs_maintenance(context, || self.record.header().name.clone())
+        })
     }
 
     fn pack_state(&self, context: &Context) -> Option<PackedReplica> {

@@ -65,8 +65,11 @@ pub(super) fn plan_next_config(
     members.sort_by_key(|member| {
         target.iter().position(|other| other == member).unwrap_or(usize::MAX)
     });
-    (members != current.members && has_quorum(&members))
-        .then(|| Config { epoch: current.epoch + 1, members })
+    (members != current.members && has_quorum(&members)).then(|| Config {
+        epoch: current.epoch + 1,
+        members,
+        rule_revision: current.rule_revision,
+    })
 }
 
 impl Replica {
@@ -195,7 +198,7 @@ mod tests {
         is_minimal: bool,
         count_misplaced: fn(&[ReplicaId]) -> usize,
     ) -> Option<Vec<u64>> {
-        let current = Config { epoch: 0, members: (1..=5).map(ReplicaId).collect() };
+        let current = Config::new(0, (1..=5).map(ReplicaId).collect());
         let is_available = |member: ReplicaId| !unavailable.contains(&member.0);
         let next = plan_next_config(
             &current,

@@ -142,7 +142,7 @@ impl Subscriptions {
             Ok(page) => page,
             Err(error) if error.code == ErrorCode::UnknownCell => LocatedBatch {
                 batch: EventBatch::new(catch_up.name.clone(), catch_up.start.get_cursor_at(0)),
-                replicas: context.environment.select_replicas(cell),
+                replicas: context.environment.select_replicas(&catch_up.name),
                 event_ages: Vec::new(),
             },
             Err(_) => {

@@ -320,9 +320,9 @@ impl Subscriptions {
         }
         let unhosted =
             self.registry.cells.iter().filter(|(_, entry)| entry.location.host().is_none());
-        let unhosted: Vec<_> = unhosted.map(|(id, _)| (id, id.selector_id())).collect();
+        let unhosted: Vec<_> = unhosted.map(|(id, entry)| (id, entry.decode_name())).collect();
         for (id, cell) in unhosted {
-            let target = context.environment.select_replicas(cell);
+            let target = context.environment.select_replicas(&cell);
             self.registry.register_cell(context, id, &target, None);
         }
     }

@@ -79,7 +79,7 @@ fn create_protocol(index: usize, boot_count: u64, environment: &mut TestEnvironm
     let mut settings = Settings::new(get_replica(index), 5, 1, boot_count, boot_count);
     environment.awake_replica_count.inspect(|&count| settings.awake_replica_count = count);
     let mut protocol = Protocol::new(settings, stored);
-    let config = Config { epoch: 0, members: (0..5).map(get_replica).collect() };
+    let config = Config::new(0, (0..5).map(get_replica).collect());
     protocol.create_initial_cell(environment, CellName::new_directory(0), config);
     protocol
 }

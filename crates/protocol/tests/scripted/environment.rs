@@ -289,11 +289,20 @@ impl Environment for TestEnvironment {
         self.statuses.len() - self.evicted_count
     }
 
-    fn select_replicas(&self, cell: CellId) -> ReplicaSet {
+    fn select_replicas(&self, cell: &cellswarm_types::CellName) -> ReplicaSet {
+        self.select_replicas_by_id(cell.id())
+    }
+
+    fn select_replicas_by_id(&self, cell: CellId) -> ReplicaSet {
         self.cell_targets.get(&cell).unwrap_or(&self.target).clone()
     }
 
-    fn count_misplaced_members(&self, members: &[ReplicaId], target: &[ReplicaId]) -> usize {
+    fn count_misplaced_members(
+        &self,
+        _: &cellswarm_types::CellName,
+        members: &[ReplicaId],
+        target: &[ReplicaId],
+    ) -> usize {
         members.iter().filter(|member| !target.contains(member)).count()
     }
 

@@ -15,6 +15,7 @@ mod maintenance;
 mod mqtt_routes;
 mod openapi;
 mod pipeline;
+mod placement;
 mod probes;
 mod status;
 mod swarm;
@@ -47,6 +48,7 @@ fn merge_routers() -> ApiRouter {
         .merge(mqtt_routes::create_router())
         .merge(maintenance::create_router())
         .merge(pipeline::create_router())
+        .merge(placement::create_router())
         .merge(probes::create_router())
         .merge(status::create_router())
         .merge(swarm::create_router())

@@ -28,7 +28,7 @@ async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
     Ok(Json(status))
 }
 
-/// Counts the cells that the loss of power domains or racks would affect. Changes nothing.
+/// Counts the cells that the loss of power domains, racks or zones would affect. Changes nothing.
 #[utoipa::path(post, path = paths::FAILURE_PREDICTION, request_body = FailureScenario,
     responses((status = OK, body = CellCounts)))]
 async fn predict_failure(

@@ -80,6 +80,7 @@ impl Board {
 
     fn create_config(&self, host_index: usize) -> Config {
         Config {
+            rule_revision: 0,
             epoch: 0,
             members: [ReplicaId(1 + host_index as u64), self.replica].into_iter().collect(),
         }

@@ -150,7 +150,11 @@ impl Model {
 
     fn generate_config(&mut self) -> Config {
         let members = [ReplicaId(self.random.random_range(1..=3)), ReplicaId(4)];
-        Config { epoch: self.random.random(), members: members.into_iter().collect() }
+        Config {
+            epoch: self.random.random(),
+            rule_revision: members.len() as u64 % 2 * 300,
+            members: members.into_iter().collect(),
+        }
     }
 
     fn generate_bytes(&mut self, max_length: usize) -> Bytes {

@@ -7,6 +7,7 @@
 
 mod availability;
 pub(crate) mod outages;
+mod rules;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -46,6 +47,7 @@ enum Fault {
     Wipe,
     Destruction,
     Rollback,
+    RuleChange,
 }
 
 impl Fault {
@@ -139,6 +141,10 @@ impl<'a> FaultSchedule<'a> {
         let enabled_count = 2 + self.random.draw_index(Fault::WEIGHTS.len());
         let weights = self.random.draw_subset(Fault::WEIGHTS.to_vec(), enabled_count);
         self.faults = weights.into_iter().flat_map(|(fault, weight)| vec![fault; weight]).collect();
+        if self.simulation.parameters.zone_count > 0 {
+            self.faults.extend(vec![Fault::RuleChange; self.faults.len().div_ceil(4)]);
+            self.change_rules();
+        }
         self.rollback_image = None;
         if self.random.draw_bool(0.1) {
             // A node with a new or damaged disk has no observation to detect the rollback with.
@@ -258,6 +264,7 @@ impl<'a> FaultSchedule<'a> {
                 self.schedule_recovery(move |simulation| simulation.set_disk_stalled(node, false));
             }
             Fault::Degradation => self.degrade_node(node),
+            Fault::RuleChange => self.change_rules(),
             Fault::Relabel | Fault::Drain | Fault::Decommission | Fault::Join => {
                 self.change_membership(fault, node)
             }
@@ -377,7 +384,7 @@ impl<'a> FaultSchedule<'a> {
                 self.simulation.set_mode(node, Mode::Draining);
                 self.schedule_recovery(move |simulation| simulation.set_mode(node, Mode::Active));
             }
-            Fault::Decommission if self.reserve_departure(node) => {
+            Fault::Decommission if self.reserve_departure(node, 1) => {
                 self.simulation.set_mode(node, Mode::Decommissioning)
             }
             _ => {}
@@ -390,7 +397,9 @@ impl<'a> FaultSchedule<'a> {
             Fault::Corruption => {
                 self.simulation.corrupt_file(node, "", self.random.draw_element(&Corruption::ALL))
             }
-            Fault::Destruction if self.reserve_departure(node) => {
+            Fault::Destruction
+                if self.reserve_departure(node, self.simulation.parameters.replica_count) =>
+            {
                 self.simulation.destroy_node(node)
             }
             _ => self.replace_disk(node, MemoryFileSystem::default()),
@@ -409,9 +418,10 @@ impl<'a> FaultSchedule<'a> {
     }
 
     /// Returns true, and counts `node`, if enough members for a full target remain without it.
-    fn reserve_departure(&mut self, node: NodeIndex) -> bool {
+    fn reserve_departure(&mut self, node: NodeIndex, min_zone_size: usize) -> bool {
         let remaining_count = self.simulation.nodes.len() - self.departed_nodes.len();
         remaining_count > self.simulation.parameters.replica_count
+            && self.can_leave_zone(node, min_zone_size)
             && self.departed_nodes.insert(node)
     }
 }

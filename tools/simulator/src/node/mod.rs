@@ -11,7 +11,7 @@ use std::time::Duration;
 
 pub use board_fault::{BoardFault, Interruptions};
 use cellswarm_checker::NodeIndex;
-use cellswarm_membership::Profile;
+use cellswarm_membership::{PlacementRules, Profile};
 use cellswarm_runtime::{Settings, open_store};
 use cellswarm_storage::{DiskFault, MemoryFileSystem, OpenMode, Origin, StoreOptions};
 use cellswarm_transport::SwarmKey;
@@ -42,6 +42,8 @@ pub enum Crash {
 pub(crate) struct Node {
     pub profile: Profile,
     pub file_system: MemoryFileSystem,
+    /// The rules in the node's copy of the catalog.
+    pub rules: Arc<PlacementRules>,
     pub process: Option<Process>,
     pub fault: BoardFault,
     pub is_paused: bool,
@@ -68,12 +70,14 @@ impl Node {
         let mut profile =
             Profile::new(format!("node-{index}"), ReplicaId::default(), create_address(index, 0));
         profile.power = Some(format!("power-{}", index % parameters.power_domain_count));
+        profile.zone = index.checked_rem(parameters.zone_count).map(|zone| format!("zone-{zone}"));
         if index == 0 {
             profile.weight = parameters.first_node_weight;
         }
         Self {
             profile,
             file_system: MemoryFileSystem::default(),
+            rules: Arc::default(),
             process: None,
             fault: BoardFault::default(),
             is_paused: false,
@@ -145,9 +149,18 @@ impl Node {
             TimeCheck(self.true_clock.clone()),
             self.random.split_generator(),
         ));
+        self.apply_rules();
         self.wall_clock.restart_clock(self.true_clock.get_unix_ms(), &mut self.random);
         self.next_sample_time = now;
         self.sample_wall_clock(now);
+    }
+
+    /// Passes `rules` to the process, if there is one.
+    pub fn apply_rules(&mut self) {
+        if let Some(process) = &mut self.process {
+            let membership = process.runtime.get_membership_mut();
+            membership.set_placement_rules(self.rules.clone(), self.rules.get_revision());
+        }
     }
 
     /// Passes the wall clock to the process, if a sample is due.

@@ -174,6 +174,7 @@ impl Simulation {
         tracing::info!(time = self.now.0, node, "replacing the disk");
         self.crash_node(node, Crash::PowerLoss);
         self.nodes[node].file_system = disk;
+        self.nodes[node].rules = Default::default();
         self.nodes[node].has_damaged_data = true;
     }
 
@@ -216,6 +217,7 @@ impl Simulation {
 
     pub(crate) fn end_faults_among(&mut self, nodes: &[NodeIndex]) {
         self.set_links(nodes, nodes, LinkState::Open);
+        self.announce_rules(nodes);
         for &node in nodes {
             self.network.link_faults.remove(&node);
             self.nodes[node].fault = BoardFault::default();

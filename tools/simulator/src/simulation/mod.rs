@@ -1,6 +1,7 @@
 //! The simulated swarm and its event loop. `control` injects faults, and `verification` ends a run.
 
 mod control;
+mod rules;
 mod verification;
 
 use std::rc::Rc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_checker::{Command, History, NodeIndex, Outcome};
-use cellswarm_membership::{Genesis, Membership, MembershipError};
+use cellswarm_membership::{Genesis, Membership, MembershipError, PlacementRules};
 use cellswarm_protocol::{ReplicaSummary, Statistics};
 use cellswarm_runtime::StopReason;
 use cellswarm_types::{CellName, CellResult, ClockReading, DegradationCause, Request, Timestamp};
@@ -36,6 +37,8 @@ pub struct Simulation {
     pub(crate) relay: Relay,
     /// The node that last logged a step of an activation, a transfer or a reconfiguration.
     pub(crate) transitioning_node: Option<NodeIndex>,
+    /// The rules that the catalog has committed last.
+    rules: Arc<PlacementRules>,
     true_clock: Rc<TrueClock>,
     random: Random,
     /// The fatal errors with which nodes have exited.
@@ -55,6 +58,7 @@ impl Simulation {
             subscribers: Subscribers::new(Random::new(!parameters.seed)),
             relay: Relay::new(Random::new(parameters.seed.rotate_left(1))),
             transitioning_node: None,
+            rules: Arc::default(),
             true_clock: Rc::default(),
             random,
             exit_errors: Vec::new(),

@@ -8,7 +8,7 @@ use std::process::Command;
 use cellswarm_simulator::run_seed;
 use cellswarm_types::mutation::set_active_mutation;
 
-use crate::{clocks, disks, partitions};
+use crate::{clocks, disks, partitions, rules};
 
 /// Any change of the production code changes what a seed does, so the tests search the first seeds.
 const MAX_SEED_COUNT: u64 = 1000;
@@ -48,7 +48,9 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 30] = [
 ];
 
 /// Each mutation with a scenario, and a part of the message with which it must fail.
-const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 5] = [
+const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 7] = [
+    ("eviction_leaves_zone", rules::eviction_keeps_cells_in_their_zone, "has left its zone"),
+    ("move_by_older_rules", rules::nodes_with_older_rules_move_no_cell_back, "keeps moving"),
     (
         "ignore_calendar_lease",
         clocks::node_time_is_monotonic_across_an_outage_of_unknown_length,

@@ -11,7 +11,7 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{DeploymentInfo, MethodInfo, Route, RouteList, TimeStatus};
+use cellswarm_api::{DeploymentInfo, MethodInfo, Route, RouteList, RuleList, TimeStatus};
 use cellswarm_client::{Client, Method};
 use cellswarm_control::estimate_deployment_bytes;
 use cellswarm_mqtt::check_route_replacement;
@@ -28,7 +28,7 @@ use crate::output::escape_control_characters;
 
 #[derive(Serialize)]
 pub struct Change {
-    /// `time_zone`, `type NAME` or `route NAME`.
+    /// `time_zone`, `placement NAME`, `type NAME` or `route NAME`.
     subject: String,
     /// Null for an addition. A type is represented by the hash of its module.
     old: Value,
@@ -53,7 +53,7 @@ impl fmt::Display for Change {
 }
 
 impl Change {
-    /// All changes of routes share one request, which makes them atomic.
+    /// All changes of routes, or of placement rules, share one request, which makes them atomic.
     pub fn has_same_request(&self, other: &Self) -> bool {
         self.path == other.path
     }
@@ -88,6 +88,7 @@ impl Plan {
         let type_removals = plan.compare_types(client, file, force).await?;
         plan.sort_deployments(force)?;
         plan.compare_routes(client, file).await?;
+        plan.compare_placement_rules(client, file, force).await?;
         plan.changes.retain(|change| change.old != change.new);
         plan.check_catalog_space(client, file).await?;
         plan.changes.extend(type_removals);
@@ -245,6 +246,34 @@ impl Plan {
                 new: json!(routes.get(name)),
                 path: paths::ROUTES.to_owned(),
                 body: body.clone(),
+            }),
+        );
+        Ok(())
+    }
+
+    /// The rules change first, so that the cells of a new type or route are created where they belong.
+    async fn compare_placement_rules(
+        &mut self,
+        client: &Client,
+        file: &SiteFile,
+        force: bool,
+    ) -> Result<()> {
+        let Some(rules) = &file.placement else { return Ok(()) };
+        let old_rules = client.get_json::<RuleList>(paths::PLACEMENT_RULES).await?.rules;
+        let path = format!("{}?force={force}", paths::PLACEMENT_RULES);
+        let body = Bytes::from(json!({"rules": rules}).to_string());
+        let dry_run_path = format!("{path}&dry_run=true");
+        let check = client.send_bytes::<IgnoredAny>(Method::PUT, &dry_run_path, body.clone());
+        check.await.context("cannot set the placement rules")?;
+        let removed_names = old_rules.keys().filter(|&name| !rules.contains_key(name));
+        self.changes.splice(
+            ..0,
+            removed_names.chain(rules.keys()).map(|name| Change {
+                subject: format!("placement {name}"),
+                old: json!(old_rules.get(name)),
+                new: json!(rules.get(name)),
+                path: path.clone(),
+                body: Some(body.clone()),
             }),
         );
         Ok(())

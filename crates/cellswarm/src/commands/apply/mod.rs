@@ -1,4 +1,4 @@
-//! `cellswarm apply`: makes swarms match a file of types, routes and the time zone.
+//! `cellswarm apply`: makes swarms match a file of types, routes, placement rules and the time zone.
 
 mod changes;
 mod deployment_order;
@@ -23,7 +23,7 @@ const MAX_CONCURRENT_SWARMS: usize = 8;
 #[derive(clap::Args)]
 #[command(mut_arg("timeout", |timeout| timeout.default_value("60")))]
 pub struct Arguments {
-    /// TOML file with `time_zone`, `[types]` and `[routes]`
+    /// TOML file with `time_zone`, `[types]`, `[routes]` and `[placement]`
     file: PathBuf,
     /// Give `${KEY}` in the file this value; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = variables::parse_assignment)]
@@ -34,7 +34,8 @@ pub struct Arguments {
     /// Apply the file to every stored context
     #[arg(long, conflicts_with_all = ["urls", "token"])]
     all_contexts: bool,
-    /// Deploy a module even if it removes a method, or if types send to each other's new methods
+    /// Deploy a module even if it removes a method, or if types send to each other's new methods;
+    /// accept a placement rule as `placement add --force` does
     #[arg(long)]
     force: bool,
     #[command(flatten)]

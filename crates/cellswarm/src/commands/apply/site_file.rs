@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cellswarm_api::Route;
+use cellswarm_api::{Route, RuleDefinition};
+use cellswarm_control::parse_placement_rule;
 use cellswarm_javascript::read_module;
 use cellswarm_mqtt::validate_route;
 use cellswarm_time_zone::find_time_zone;
@@ -21,16 +22,20 @@ pub struct SiteFile<Module = Bytes> {
     pub time_zone: Option<String>,
     pub types: Option<BTreeMap<String, Module>>,
     pub routes: Option<BTreeMap<String, Route>>,
+    pub placement: Option<BTreeMap<String, RuleDefinition>>,
 }
 
 impl SiteFile {
     pub fn load(path: &Path, context: Option<&str>, overrides: &Variables) -> Result<Self> {
         let table = toml::from_str(&std::fs::read_to_string(path)?)?;
-        let SiteFile::<PathBuf> { time_zone, types, routes } =
+        let SiteFile::<PathBuf> { time_zone, types, routes, placement } =
             expand_variables(table, context, overrides)?.try_into()?;
         time_zone.as_deref().map(find_time_zone).transpose().context("invalid time_zone")?;
         for (name, route) in routes.iter().flatten() {
             validate_route(name, route).with_context(|| format!("invalid route {name:?}"))?;
+        }
+        for (name, rule) in placement.iter().flatten() {
+            parse_placement_rule(name, rule)?;
         }
         let load_type = |(name, relative_path): (String, PathBuf)| {
             validate_identifier("type name", &name)?;
@@ -40,6 +45,6 @@ impl SiteFile {
             Ok((name, module.into()))
         };
         let types = types.map(|types| types.into_iter().map(load_type).collect::<Result<_>>());
-        Ok(Self { time_zone, types: types.transpose()?, routes })
+        Ok(Self { time_zone, types: types.transpose()?, routes, placement })
     }
 }
