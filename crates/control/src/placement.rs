@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellswarm_api::{RuleChangeQuery, RuleDefinition, RuleList};
 use cellswarm_membership::{
-    Availability, MAX_RULE_COUNT, PlacementRule, PlacementRules, RulePlacement, Scope, ZoneMember,
+    Availability, MAX_RULE_COUNT, PlacementRule, PlacementRules, RulePlacement, ZoneMember,
     find_cell_zone,
 };
 use cellswarm_types::{CellError, CellName, ErrorCode};
@@ -31,12 +31,8 @@ pub fn parse_placement_rule(
     name: &str,
     definition: &RuleDefinition,
 ) -> Result<PlacementRule, CellError> {
-    match (&definition.zone, &definition.node) {
-        (Some(zone), None) => PlacementRule::new(name, &definition.cell, Scope::Zone(zone)),
-        (None, Some(node)) => PlacementRule::new(name, &definition.cell, Scope::Node(node)),
-        _ => Err(ErrorCode::InvalidRequest
-            .with_message(format!("placement rule {name:.80} must have either `zone` or `node`"))),
-    }
+    let RuleDefinition { cell, zone, node } = definition;
+    PlacementRule::from_fields(name, cell, zone.as_deref(), node.as_deref())
 }
 
 fn read_stored_rules(entries: &CatalogEntries) -> StoredRules {

@@ -3,7 +3,9 @@
 use cellswarm_client::{CellName, Client, ClientConfig, ClientError, ErrorCode, Message, Reply};
 use serde::Deserialize;
 
-use crate::{Failure, StateLayout, StateSize, Target, Workload, format_type_name};
+use crate::{
+    Failure, StateLayout, StateSize, Target, Workload, format_instance_name, format_type_name,
+};
 
 const SMALL_VALUE_BYTES: usize = 128;
 
@@ -69,6 +71,7 @@ pub struct SwarmTarget<M> {
     methods: M,
     name_prefix: String,
     type_count: u64,
+    node_numbers: Vec<usize>,
     /// One client per sender. They share their connections.
     senders: Vec<Client>,
 }
@@ -88,14 +91,18 @@ impl<M: CounterMethods> SwarmTarget<M> {
             methods,
             name_prefix: name_prefix.to_owned(),
             type_count: workload.type_count,
+            node_numbers: workload.node_numbers.clone(),
             senders,
         })
     }
 
     fn build_cell_name(&self, cell_number: u64) -> CellName {
         let type_name = format_type_name(M::TYPE_NAME, cell_number, self.type_count);
-        CellName::new(&type_name, &format!("{}-{cell_number}", self.name_prefix))
-            .expect("the constructor validates the prefix")
+        CellName::new(
+            &type_name,
+            &format_instance_name(&self.name_prefix, cell_number, &self.node_numbers),
+        )
+        .expect("the constructor validates the prefix")
     }
 }
 

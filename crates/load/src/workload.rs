@@ -30,6 +30,10 @@ pub struct Workload {
     /// The cells take this many copies of their type in turn.
     #[serde(skip)]
     pub type_count: u64,
+    /// If not empty, the cells take these node numbers in turn. A cell's name has its number, and on
+    /// the device path its probes start on the node with the same index in the list of addresses.
+    #[serde(skip)]
+    pub node_numbers: Vec<usize>,
     /// The first cell's Zipf rank, from 0, and the distance between the ranks of consecutive cells.
     /// With these, several generators share one ranking.
     #[serde(skip)]
@@ -62,6 +66,7 @@ impl Workload {
             hot_fraction: 0.0,
             hot_sender_count: 1,
             type_count: 1,
+            node_numbers: Vec::new(),
             rank_progression: (0, 1),
             senders_per_share: 0.0,
             read_fraction: 0.0,
@@ -115,6 +120,14 @@ pub fn format_type_name(type_name: &str, cell_number: u64, type_count: u64) -> C
     match cell_number % type_count {
         0 => type_name.into(),
         index => format!("{type_name}-{index}").into(),
+    }
+}
+
+/// Returns `PREFIX-CELL`, or `PREFIX-NODE-CELL` with [`Workload::node_numbers`].
+pub fn format_instance_name(prefix: &str, cell_number: u64, node_numbers: &[usize]) -> String {
+    match (cell_number as usize).checked_rem(node_numbers.len()) {
+        Some(index) => format!("{prefix}-{}-{cell_number}", node_numbers[index]),
+        None => format!("{prefix}-{cell_number}"),
     }
 }
 

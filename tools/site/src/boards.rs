@@ -255,6 +255,7 @@ fn add_node_arguments(command: &mut Command, scenario: &Scenario, paths: &NodePa
         format!("--grace-period-seconds={}", scenario.grace_period_seconds),
     ]);
     command.args(scenario.traces_requests.then_some("--log-level=debug"));
-    let zone = format!("zone-{}", scenario.get_zone(index));
+    command.args(scenario.get_zone_label(index).map(|zone| format!("--zone={zone}")));
+    let zone = scenario.format_zone_name(index);
     command.args(scenario.node_arguments.iter().map(|argument| argument.replace("{zone}", &zone)));
 }

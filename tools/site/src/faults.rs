@@ -8,15 +8,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use cellswarm_board::{BlockedPath, Network};
-use cellswarm_client::CellName;
-use cellswarm_client::api::DEFAULT_REPLICA_COUNT;
-use cellswarm_membership::Placement;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
 use crate::boards::Boards;
+use crate::placement::BoardPlacement;
 use crate::results::Recovery;
 use crate::scenario::{BoardSet, Fault, FaultAction, Scenario};
 use crate::sweep::CellSweeper;
@@ -134,16 +132,6 @@ impl Fault {
     }
 }
 
-pub fn build_placement(scenario: &Scenario) -> Placement {
-    let members: Vec<_> =
-        (0..scenario.board_count).map(|index| scenario.describe_board(index)).collect();
-    Placement::new(&members, DEFAULT_REPLICA_COUNT)
-}
-
-pub fn list_replica_boards(placement: &Placement, cell: &CellName) -> Vec<usize> {
-    placement.select_replicas(cell.id()).iter().map(|replica| replica.0 as usize).collect()
-}
-
 pub fn resolve_faults(scenario: &Scenario) -> Result<Vec<ResolvedFault>> {
     let mut resolver = Resolver::new(scenario)?;
     scenario.faults.iter().map(|fault| resolver.resolve_fault(fault)).collect()
@@ -161,8 +149,8 @@ struct Resolver<'a> {
 
 impl<'a> Resolver<'a> {
     fn new(scenario: &'a Scenario) -> Result<Self> {
-        let hot_cell = scenario.loads[0].build_cell_name(0)?;
-        let replica_boards = list_replica_boards(&build_placement(scenario), &hot_cell);
+        let hot_cell = scenario.loads[0].build_cell_name(0, &[0])?;
+        let replica_boards = BoardPlacement::new(scenario)?.list_replica_boards(&hot_cell);
         Ok(Self { scenario, replica_boards, rng: StdRng::seed_from_u64(scenario.seed) })
     }
 

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::degradation::{DegradedBoard, resolve_degradations};
-use crate::faults::{Timeline, build_placement, list_replica_boards};
+use crate::faults::Timeline;
+use crate::placement::BoardPlacement;
 use crate::results::INTERVAL_SECONDS;
 use crate::scenario::{Load, Scenario};
 use crate::verdicts::{FAILOVER_LIMIT_SECONDS, LATENCY_LIMIT_SECONDS, list_exempt_periods};
@@ -114,9 +115,10 @@ impl LatenessRecorder {
         layout: &NetworkLayout,
         timeline: Arc<Timeline>,
     ) -> anyhow::Result<Self> {
-        let (cells, placement) = (load.get_local_cells(layout), build_placement(scenario));
+        let (cells, placement) = (load.get_local_cells(layout), BoardPlacement::new(scenario)?);
+        let boards = load.list_ingress_boards(layout);
         let list_boards =
-            |number| Ok(list_replica_boards(&placement, &load.build_cell_name(number)?));
+            |number| Ok(placement.list_replica_boards(&load.build_cell_name(number, &boards)?));
         let mut degradations = vec![Vec::new(); scenario.count_final_boards()];
         for (index, DegradedBoard { board, period, .. }) in
             resolve_degradations(scenario)?.into_iter().enumerate()

@@ -10,8 +10,8 @@ use cellswarm_board::{NetworkLayout, get_board_address};
 use cellswarm_client::{CellName, ClientConfig, ClientError, Reply};
 use cellswarm_load::{
     BlobMethods, CounterMethods, DeviceSettings, LoadGenerator, MethodCall, Peak, Phase,
-    PublishTrace, SensorMethods, StateSize, SwarmTarget, Workload, format_type_name,
-    start_device_generator,
+    PublishTrace, SensorMethods, StateSize, SwarmTarget, Workload, format_instance_name,
+    format_type_name, start_device_generator,
 };
 
 use crate::boards::MQTT_PORT;
@@ -62,7 +62,7 @@ impl Load {
             self.type_count == 1 || (self.devices_per_board > 0 && self.slow_iterations.is_none()),
             "type_count requires the device path"
         );
-        self.build_cell_name(u64::MAX)?;
+        self.build_cell_name(u64::MAX, &[usize::MAX])?;
         self.get_state_size()?;
         ensure!(
             !self.device_weights.is_empty()
@@ -76,14 +76,16 @@ impl Load {
         Ok(())
     }
 
-    pub fn build_cell_name(&self, cell_number: u64) -> Result<CellName> {
+    /// `boards` are the ingress boards of the cell's machine.
+    pub fn build_cell_name(&self, cell_number: u64, boards: &[usize]) -> Result<CellName> {
         let type_name = match self.slow_iterations {
             Some(_) => SlowMethods::TYPE_NAME,
             None if self.devices_per_board > 0 => SensorMethods::TYPE_NAME,
             None => BlobMethods::TYPE_NAME,
         };
         let type_name = format_type_name(type_name, cell_number, self.type_count);
-        Ok(CellName::new(&type_name, &format!("{}-{cell_number}", self.name))?)
+        let boards = if self.has_board_cells { boards } else { &[] };
+        Ok(CellName::new(&type_name, &format_instance_name(&self.name, cell_number, boards))?)
     }
 
     /// Returns the cell numbers to which this machine sends.
@@ -166,6 +168,9 @@ impl LoadRunner {
             }
             let mut share = (cells.end - cells.start) as f64 / load.cell_count as f64;
             let mut workload = load.build_workload(cells);
+            if load.has_board_cells {
+                workload.node_numbers = load.list_ingress_boards(layout);
+            }
             if load.ranks_across_machines {
                 workload.rank_progression =
                     (layout.machine_index as u64, layout.count_machines() as u64);

@@ -11,6 +11,7 @@ mod lateness;
 mod loads;
 mod machine;
 mod monitor;
+mod placement;
 mod results;
 mod run;
 mod scenario;

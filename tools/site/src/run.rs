@@ -224,7 +224,7 @@ impl Site<'_> {
         let layout =
             &NetworkLayout { board_count: scenario.board_count, ..self.network.layout.clone() };
         let type_count = scenario.loads.iter().map(|load| load.type_count).fold(1, u64::max);
-        let config = initialize_swarm(paths, layout, type_count).await?;
+        let config = initialize_swarm(paths, layout, type_count, &scenario.placement).await?;
         self.print_progress("initialized the swarm");
         let monitor = Monitor::start(
             &hardware,

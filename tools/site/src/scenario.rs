@@ -1,10 +1,11 @@
 //! The scenario file: topology, loads and faults. Times are in seconds from the start of the load.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cellswarm_client::api::DEFAULT_REPLICA_COUNT;
+use cellswarm_client::api::{DEFAULT_REPLICA_COUNT, RuleDefinition};
 use cellswarm_load::{Peak, StateLayout};
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT, PlacementMember};
 use cellswarm_types::ReplicaId;
@@ -58,6 +59,8 @@ pub struct Scenario {
     pub node_arguments: Vec<String>,
     /// Makes the nodes log a sample of the requests, which splits their latency into phases.
     pub traces_requests: bool,
+    /// The placement rules, by name, which are set before any cell is created.
+    pub placement: BTreeMap<String, RuleDefinition>,
     pub loads: Vec<Load>,
     /// Multiplies the rate of every load for a time.
     pub peak: Option<Peak>,
@@ -94,6 +97,7 @@ impl Default for Scenario {
             first_board_weight: DEFAULT_WEIGHT,
             grace_period_seconds: DEFAULT_GRACE_PERIOD.as_secs(),
             node_arguments: Vec::new(),
+            placement: BTreeMap::new(),
             loads: Vec::new(),
             traces_requests: false,
             peak: None,
@@ -134,6 +138,8 @@ pub struct Load {
     pub devices_per_board: usize,
     /// The relative numbers of devices on the boards, which take these values in turn.
     pub device_weights: Vec<usize>,
+    /// Names each cell `NAME-BOARD-NUMBER`, and connects its probes to that board.
+    pub has_board_cells: bool,
     /// A cell gets as many devices as keep each at or below this many messages/s.
     pub max_device_rate: Option<f64>,
     pub use_qos_0: bool,
@@ -170,6 +176,7 @@ impl Default for Load {
             use_direct_routing: true,
             devices_per_board: 0,
             device_weights: vec![1],
+            has_board_cells: false,
             max_device_rate: None,
             use_qos_0: false,
             use_gateways: false,
@@ -300,6 +307,16 @@ impl Scenario {
     pub fn get_zone(&self, board_index: usize) -> usize {
         let zone = self.get_strip(board_index).checked_div(self.strips_per_zone).unwrap_or(0);
         zone.min(self.count_zones() - 1)
+    }
+
+    pub fn format_zone_name(&self, board_index: usize) -> String {
+        format!("zone-{}", self.get_zone(board_index))
+    }
+
+    /// Returns the board's `--zone`. Only a scenario with rules has one, so the others run any release.
+    pub fn get_zone_label(&self, board_index: usize) -> Option<String> {
+        (self.strips_per_zone > 0 && !self.placement.is_empty())
+            .then(|| self.format_zone_name(board_index))
     }
 
     /// Returns the board indices of each zone.

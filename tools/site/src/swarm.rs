@@ -1,11 +1,12 @@
 //! Initializes the swarm, and returns the settings with which clients reach it over TLS.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cellswarm_board::NetworkLayout;
-use cellswarm_client::api::InitRequest;
-use cellswarm_client::{Client, ClientConfig, Protocol};
+use cellswarm_client::api::{InitRequest, RuleDefinition, RuleList, paths};
+use cellswarm_client::{Client, ClientConfig, Method, Protocol};
 use cellswarm_examples::{BLOB, FAULTY};
 use cellswarm_launcher::SwarmSetup;
 use cellswarm_load::{CounterMethods, SENSOR_SOURCE, SensorMethods, format_type_name};
@@ -20,6 +21,7 @@ pub async fn initialize_swarm(
     paths: &NodePaths<'_>,
     layout: &NetworkLayout,
     sensor_type_count: u64,
+    rules: &BTreeMap<String, RuleDefinition>,
 ) -> Result<ClientConfig> {
     let setup = SwarmSetup { binary: paths.binary, key_file: paths.key_file };
     let mut config = ClientConfig::new((0..layout.board_count).map(format_board_url), "");
@@ -36,6 +38,12 @@ pub async fn initialize_swarm(
     }))
     .await?;
     let client = create_board_client(&config, 0, STARTUP_TIMEOUT)?;
+    // The other machines wait for the types, and so for the rules.
+    if layout.machine_index == 0 && !rules.is_empty() {
+        let list = RuleList { rules: rules.clone() };
+        let upload = client.send_json::<RuleList>(Method::PUT, paths::PLACEMENT_RULES, &list);
+        upload.await.context("cannot set the placement rules")?;
+    }
     deploy_types(&client, layout, sensor_type_count).await?;
     Ok(config)
 }

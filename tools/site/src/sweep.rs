@@ -11,8 +11,9 @@ use cellswarm_client::{CellName, Client, ClientConfig};
 use cellswarm_load::{BlobMethods, CounterMethods};
 use futures_util::{StreamExt, stream};
 
-use crate::faults::{Connectivity, Timeline, build_placement, list_replica_boards, sleep_until};
+use crate::faults::{Connectivity, Timeline, sleep_until};
 use crate::loads::READ_REQUESTS_PER_BOARD;
+use crate::placement::BoardPlacement;
 use crate::results::{Recovery, StripTolerance};
 use crate::scenario::{LoadRole, Scenario, parse_board_name};
 use crate::verdicts::FAILOVER_LIMIT_SECONDS;
@@ -85,8 +86,9 @@ impl CellSweeper {
             let is_uniform_flood = load.role == LoadRole::Overload
                 && load.zipf_exponent == 0.0
                 && load.hot_fraction == 0.0;
+            let boards = load.list_ingress_boards(layout);
             for number in load.get_local_cells(layout) {
-                let name = load.build_cell_name(number)?;
+                let name = load.build_cell_name(number, &boards)?;
                 flood_indexes.extend(is_uniform_flood.then(|| (name.clone(), index)));
                 names.push(name);
             }
@@ -115,13 +117,13 @@ impl CellSweeper {
                 let reply = client.with_timeout(SWEEP_TIMEOUT).send_message(&mut message).await;
                 (name, reply.map(|reply| reply.host))
             });
-        let placement = build_placement(scenario);
+        let placement = BoardPlacement::new(scenario)?;
         for (name, host) in hosts.await {
             let host = host.with_context(|| format!("cannot read {name}"))?;
             let board = host.and_then(|host| boards_by_replica.get(&host.to_string()));
             let host_board =
                 *board.with_context(|| format!("the host of {name} is not a member"))?;
-            let replica_boards = list_replica_boards(&placement, &name);
+            let replica_boards = placement.list_replica_boards(&name);
             let flood_index = flood_indexes.get(&name).copied();
             sweeper.cells.push(PlacedCell { name, host_board, replica_boards, flood_index });
         }

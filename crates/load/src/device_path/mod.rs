@@ -24,7 +24,7 @@ use self::device::{Action, DeviceGroup, Outcome, Request, start_device};
 use crate::thread_target::ThreadTarget;
 use crate::{
     BlobMethods, CounterMethods, Failure, LoadGenerator, MethodCall, StateLayout, SwarmTarget,
-    Target, Workload, format_type_name,
+    Target, Workload, format_instance_name, format_type_name,
 };
 
 pub const SENSOR_SOURCE: &[u8] = include_bytes!("sensor.ts");
@@ -155,6 +155,11 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
         device_count >= thread_count,
         "the device count is {device_count}, but must be at least the thread count, {thread_count}"
     );
+    let node_count = workload.node_numbers.len();
+    ensure!(
+        device_count >= thread_count * node_count,
+        "the device count is {device_count}, but each of {thread_count} threads needs one on each of {node_count} nodes"
+    );
     let settings = Arc::new(settings);
     LoadGenerator::start_with_local_targets(workload, |thread_index| {
         let cells = create_target(false)?;
@@ -168,10 +173,14 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
             })
             .transpose()?;
         let (name_prefix, type_count) = (name_prefix.to_owned(), workload.type_count);
-        let settings = settings.clone();
+        let (settings, node_numbers) = (settings.clone(), workload.node_numbers.clone());
         Ok(move || {
             let group = Rc::<DeviceGroup>::default();
-            let indices = settings.devices.clone().skip(thread_index).step_by(thread_count);
+            // With node numbers, the threads take turns at a device on every node.
+            let turn_length = node_count.max(1);
+            let indices = settings.devices.clone().filter(|index| {
+                (index - settings.devices.start) / turn_length % thread_count == thread_index
+            });
             let node_indices = indices.map(|index| index % settings.addresses.len());
             let devices = node_indices.map(Cell::new).map(Rc::new).map(|node_index| DeviceHandle {
                 requests: start_device(settings.clone(), group.clone(), node_index.clone()),
@@ -183,6 +192,7 @@ pub fn start_broker_generator<T: Target<Write: Send> + Send>(
                 methods,
                 name_prefix,
                 type_count,
+                node_numbers,
                 devices: devices.collect(),
                 settings,
                 group,
@@ -203,6 +213,7 @@ struct DeviceTarget<T> {
     methods: SensorMethods,
     name_prefix: String,
     type_count: u64,
+    node_numbers: Vec<usize>,
     devices: Vec<DeviceHandle>,
     settings: Arc<DeviceSettings>,
     group: Rc<DeviceGroup>,
@@ -224,12 +235,23 @@ struct Reading {
 impl<T> DeviceTarget<T> {
     /// Returns the device at `offset` among those of the cell: its relay, then its probes.
     fn get_device(&self, cell_number: u64, offset: usize) -> &DeviceHandle {
-        &self.devices[(cell_number as usize / self.thread_count + offset) % self.devices.len()]
+        let (number, node_count) = (cell_number as usize, self.node_numbers.len());
+        if node_count == 0 {
+            return &self.devices[(number / self.thread_count + offset) % self.devices.len()];
+        }
+        // The relay is on the next node.
+        let node_index = (number + usize::from(offset == 0)) % node_count;
+        let turn =
+            (number / node_count / self.thread_count + offset) % (self.devices.len() / node_count);
+        &self.devices[turn * node_count + node_index]
     }
 
     fn format_cell_name(&self, cell_number: u64) -> String {
         let type_name = format_type_name(SensorMethods::TYPE_NAME, cell_number, self.type_count);
-        format!("{type_name}/{}-{cell_number}", self.name_prefix)
+        format!(
+            "{type_name}/{}",
+            format_instance_name(&self.name_prefix, cell_number, &self.node_numbers)
+        )
     }
 
     async fn subscribe_relay(&self, cell_number: u64) -> Result<(), Failure> {

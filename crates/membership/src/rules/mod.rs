@@ -67,6 +67,21 @@ impl PlacementRule {
         Ok(Self { name: name.into(), pattern, scope: scope.replace_text(template) })
     }
 
+    /// Exactly one of `zone` and `node` must be present.
+    pub fn from_fields(
+        name: &str,
+        cell_pattern: &str,
+        zone: Option<&str>,
+        node: Option<&str>,
+    ) -> Result<Self, CellError> {
+        let scope = zone.map(Scope::Zone).xor(node.map(Scope::Node)).ok_or_else(|| {
+            ErrorCode::InvalidRequest.with_message(format!(
+                "placement rule {name:.80} must have either `zone` or `node`"
+            ))
+        })?;
+        Self::new(name, cell_pattern, scope)
+    }
+
     pub fn get_name(&self) -> &str {
         &self.name
     }

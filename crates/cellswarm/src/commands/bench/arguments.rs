@@ -151,6 +151,7 @@ impl Arguments {
         let Self { cells, traffic, client, .. } = self;
         let first_cell = u64::from(cells.first_cell);
         Workload {
+            node_numbers: Vec::new(),
             cells: first_cell..first_cell + cells.cell_count,
             zipf_exponent: if traffic.distribution == Distribution::Zipf { 0.99 } else { 0.0 },
             hot_fraction: traffic.hot_fraction,
