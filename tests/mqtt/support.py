@@ -96,11 +96,13 @@ class Swarm:
     def get_port(self, node_index):
         return int(self.nodes[node_index]["mqtt"].split(":")[1])
 
-    def run_command(self, command, *arguments):
+    def run_command(self, command, *arguments, trailing_arguments=()):
         """Returns the JSON output, or raises RuntimeError with stderr."""
         flags = ["--json", "--url", self.nodes[-1]["url"], "--token", self.token]
         result = subprocess.run(
-            [BINARY, *command.split(), *arguments, *flags], capture_output=True, text=True
+            [BINARY, *command.split(), *arguments, *flags, *trailing_arguments],
+            capture_output=True,
+            text=True,
         )
         if result.returncode:
             raise RuntimeError(result.stderr)

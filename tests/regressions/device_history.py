@@ -419,6 +419,7 @@ def test_devices_execute_each_command_once_and_in_order(start_swarm, monkeypatch
             node["command"][0] = dev_cluster.BINARY
         recorder.answer_rate = 1
         swarm.restart_nodes(swarm.nodes)
+        swarm.start_upgrade()
         time.sleep(10)
     for _ in range(ROUND_COUNT):
         recorder.run_fault(generator)

@@ -93,6 +93,10 @@ class FaultSwarm(Swarm):
             node["pid"] = process.pid
             self.processes[process.pid] = process
 
+    def start_upgrade(self):
+        """Permits the nodes that have restarted on disks of 0.5.0 or earlier to convert them."""
+        self.run_command(f"upgrade start --timeout {TIMEOUT_SECONDS}")
+
     def send_request(self, verb, path, body=None, headers=None, node=None):
         """Returns the status and the JSON or raw body. Status 0 means that no response arrived."""
         address = urlsplit((node or self.nodes[-1])["url"]).netloc

@@ -158,6 +158,7 @@ def test_recognizes_a_qos_2_resend_by_a_receipt_of_an_older_release(
     for node in swarm.nodes:
         node["command"][0] = str(dev_cluster.BINARY)
     swarm.restart_nodes(swarm.nodes)
+    swarm.start_upgrade()
     path = "/v1/cells/recorder/a/list"
     wait_until(lambda: swarm.send_request("POST", path, node=swarm.nodes[0])[0] == 200)
     replace_route(swarm, next_name)

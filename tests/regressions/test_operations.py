@@ -169,6 +169,11 @@ def test_reboot_ignores_a_restart_that_precedes_its_command(start_swarm, tmp_pat
         members = view.run_command("members")["members"]
         return next(member["status"] for member in members if member["name"] == node["name"])
 
+    # The node that has started last restarts first.
+    swarm.kill_nodes([first])
+    swarm.restart_nodes([first])
+    wait_until(lambda: swarm.send_request("GET", "/readyz", node=first)[0] == 200)
+    wait_until(lambda: get_activity(swarm, first).get("boot_count") == 2)
     swarm.kill_nodes([fourth, fifth])
     wait_until(lambda: get_status(fourth) == get_status(fifth) == "down")
     names = f"{first['name']},{second['name']}"
@@ -178,7 +183,7 @@ def test_reboot_ignores_a_restart_that_precedes_its_command(start_swarm, tmp_pat
         time.sleep(5.5)
         swarm.kill_nodes([first])
         swarm.restart_nodes([first])
-        wait_until(lambda: get_activity(swarm, first).get("boot_count") == 2)
+        wait_until(lambda: get_activity(swarm, first).get("boot_count") == 3)
         swarm.restart_nodes([fourth])
         wait_until((tmp_path / first["name"]).exists)
         time.sleep(5)

@@ -11,20 +11,8 @@ import pytest
 import support
 from dev_cluster import BINARY
 from support import wait_until
+from upgrades.doses import SOURCE
 
-SOURCE = """export const readOnly = ["getCounts"];
-const increment = (cell, key) => cell.state.put(key, (cell.state.get(key) ?? 0) + 1);
-export default {
-  dose(cell, sequence) {
-    increment(cell, "doses");
-    cell.setTimer(`stop-${sequence}`, { method: "stop", delayMs: 500 });
-    cell.send(`doser/tank-of-${cell.instanceName}`, "draw");
-    return cell.state.get("doses");
-  },
-  stop: (cell) => increment(cell, "stops"),
-  draw: (cell) => increment(cell, "draws"),
-  getCounts: (cell) => ["doses", "stops", "draws"].map((key) => cell.state.get(key) ?? 0),
-};"""
 NAMES = ["a", "b", "c", "d"]
 
 
@@ -40,6 +28,7 @@ def upgrade_nodes(swarm, monkeypatch):
     for node in swarm.nodes:
         node["command"][0] = BINARY
     swarm.restart_nodes(swarm.nodes)
+    swarm.start_upgrade()
 
 
 def restore_into_new_swarm(previous_swarm, path, start_swarm, monkeypatch):

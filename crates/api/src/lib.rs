@@ -19,6 +19,7 @@ mod swarm;
 pub mod tcp;
 mod time;
 mod tokens;
+mod upgrade;
 
 pub use addresses::*;
 pub use cell_errors::*;
@@ -34,3 +35,4 @@ pub use status::*;
 pub use swarm::*;
 pub use time::*;
 pub use tokens::*;
+pub use upgrade::*;

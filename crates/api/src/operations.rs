@@ -19,6 +19,11 @@ pub struct MemberActivity {
     pub executable_hash: Option<String>,
     pub replica_count: u64,
     pub hosted_cell_count: u64,
+    /// Absent in 0.5.0 and earlier, as is `uptime_ms`.
+    #[serde(default)]
+    pub cluster_version: Option<u16>,
+    #[serde(default)]
+    pub uptime_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

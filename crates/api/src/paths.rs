@@ -54,6 +54,12 @@ pub const MEMBERS: &str = "/v1/members";
 pub const MEMBER: &str = "/v1/members/{name}";
 /// `PUT` with [`crate::MemberSelection`] removes those members and returns their names.
 pub const REMOVED_MEMBERS: &str = "/v1/removed-members";
+/// `GET` returns [`crate::UpgradeStatus`].
+pub const UPGRADE: &str = "/v1/upgrade";
+/// `PUT` permits a waiting node to convert its disk.
+pub const UPGRADE_START: &str = "/v1/upgrade/start";
+/// `PUT` raises the cluster version and returns [`crate::UpgradeStatus`].
+pub const UPGRADE_FINALIZATION: &str = "/v1/upgrade/finalize";
 /// `POST` with [`crate::StopCheckRequest`] returns [`crate::StopCheck`].
 pub const STOP_CHECK: &str = "/v1/stop-check";
 /// `POST` with [`crate::RecoveryRequest`] returns [`crate::RecoveryPage`].

@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use cellswarm_types::version::{ClusterVersion, get_max_cluster_version};
 use cellswarm_types::{CellName, DeploymentNumber, Version, codec};
 use ring::digest::{self, SHA256, SHA256_OUTPUT_LEN};
 use serde::de::DeserializeOwned;
@@ -25,11 +26,14 @@ use tempfile::NamedTempFile;
 use crate::progress::create_progress_bar;
 
 const MAGIC: [u8; 16] = *b"cellswarm-backup";
-const FORMAT_VERSION: u32 = 5;
 const HEADER_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 const MAX_RECORD_BYTES: usize = 16 << 20;
 /// The limit of Linux.
 const MAX_SYMBOLIC_LINK_DEPTH: usize = 40;
+
+fn get_format_version(cluster_version: ClusterVersion) -> u32 {
+    u32::from(cluster_version) - 1
+}
 
 /// The first record. A module for each type follows it.
 #[derive(Default, Serialize, Deserialize)]
@@ -82,7 +86,7 @@ pub struct BackupWriter {
 
 impl BackupWriter {
     /// Starts a temporary file with mode 0600 beside `path`, or beside the file that it links to.
-    pub fn create(path: &Path) -> Result<Self> {
+    pub fn create(path: &Path, cluster_version: ClusterVersion) -> Result<Self> {
         let path = resolve_symbolic_links(path)?;
         ensure!(!path.exists() || path.is_file(), "it exists and is not a regular file");
         let directory = path.parent().context("the path has no parent directory")?;
@@ -93,7 +97,7 @@ impl BackupWriter {
             path,
         };
         writer.write_bytes(&MAGIC)?;
-        writer.write_bytes(&FORMAT_VERSION.to_le_bytes())?;
+        writer.write_bytes(&get_format_version(cluster_version).to_le_bytes())?;
         Ok(writer)
     }
 
@@ -145,6 +149,11 @@ pub struct BackupReader {
 }
 
 impl BackupReader {
+    /// True if a swarm of `cluster_version` may store the values of this file.
+    pub fn fits_cluster_version(&self, cluster_version: ClusterVersion) -> bool {
+        self.version <= get_format_version(cluster_version)
+    }
+
     /// Verifies the format version and the checksum of the whole file.
     pub fn open(path: &Path) -> Result<Self> {
         let mut file = BufReader::new(File::open(path)?);
@@ -155,9 +164,10 @@ impl BackupReader {
             "it is not a cellswarm backup"
         );
         let version = u32::from_le_bytes(read_array(&mut file)?);
+        let max_version = get_format_version(get_max_cluster_version());
         ensure!(
-            (1..=FORMAT_VERSION).contains(&version),
-            "its format version is {version}, but this release reads versions 1 to {FORMAT_VERSION}"
+            (1..=max_version).contains(&version),
+            "its format version is {version}, but this release reads versions 1 to {max_version}"
         );
         file.rewind()?;
         let checksum = compute_checksum(&mut file, content_length)?;

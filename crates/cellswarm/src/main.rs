@@ -8,6 +8,7 @@ mod commands;
 mod connection;
 mod contexts;
 mod maintenance;
+mod member_probe;
 mod output;
 mod parsers;
 mod payload;

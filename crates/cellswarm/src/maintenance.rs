@@ -31,6 +31,10 @@ impl MaintenanceArguments {
         Ok(MaintenanceClient { client, wait_timeout: self.wait_timeout })
     }
 
+    pub fn resolve_config(&self) -> Result<ClientConfig> {
+        self.connection.resolve_config()
+    }
+
     /// Once it has listed the members, this client falls back to their addresses if `--url` fails.
     pub fn create_client_with_fallback(&self) -> Result<MaintenanceClient> {
         let config = ClientConfig { protocol: Protocol::Http, ..self.connection.resolve_config()? };

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use cellswarm_api::{InitRequest, InitResponse, Scope, TokenGrant};
 use cellswarm_membership::{Genesis, GenesisError};
+use cellswarm_types::version::{MIN_CLUSTER_VERSION, get_max_cluster_version};
 use cellswarm_types::{CellError, CellName, ErrorCode, Operation, Priority, ReplicaId};
 use futures_util::stream::{self, TryStreamExt};
 
@@ -39,7 +40,8 @@ impl Control {
         request: &InitRequest,
         deadline: Deadline,
     ) -> Result<InitResponse, CellError> {
-        if self.get_genesis().is_err() {
+        let is_new = self.get_genesis().is_err();
+        if is_new {
             let proposal = self.build_genesis(request).await?;
             let first_member = proposal.members[0].replica;
             let genesis =
@@ -56,6 +58,13 @@ impl Control {
             )));
         }
         self.submit_to_directory(&Operation::GetVersion, directory_count, deadline).await?;
+        // A swarm that `init` leaves at a lower version works, and `doctor` reports it.
+        if is_new
+            && get_max_cluster_version() > MIN_CLUSTER_VERSION
+            && let Err(error) = self.finalize_upgrade(deadline).await
+        {
+            tracing::warn!(%error, "the new swarm does not use the latest cluster version");
+        }
         let grant = TokenGrant::new("init", Scope::Admin);
         Ok(InitResponse {
             swarm_id: format!("{swarm_id:016x}"),

@@ -100,6 +100,14 @@ fn read_stored_entries(data_directory: &Path) -> Option<CatalogEntries> {
     codec::decode(&files.read_file(CATALOG_FILE_NAME).ok()??).ok()
 }
 
+impl Catalog {
+    pub(crate) fn list_authority_seeds(&self, file_key: &SwarmKey) -> Vec<AuthoritySeed> {
+        let ring = KeyRing::resolve(&self.entries, file_key);
+        let current = derive_authority_seed(&ring.get_primary_key());
+        [current].into_iter().chain(ring.former_seeds.into_iter().rev()).collect()
+    }
+}
+
 impl Control {
     fn get_key_ring(&self) -> KeyRing {
         KeyRing::resolve(&self.get_catalog().entries, &self.key_file.key)
@@ -115,9 +123,7 @@ impl Control {
 
     /// Returns the seeds of the current and the former certificate authorities, newest first.
     pub fn list_authority_seeds(&self) -> Vec<AuthoritySeed> {
-        let ring = self.get_key_ring();
-        let current = derive_authority_seed(&ring.get_primary_key());
-        [current].into_iter().chain(ring.former_seeds.into_iter().rev()).collect()
+        self.get_catalog().list_authority_seeds(&self.key_file.key)
     }
 
     /// Checks that `token` derives from the primary swarm key.

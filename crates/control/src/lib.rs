@@ -32,6 +32,7 @@ mod stop_check;
 mod time;
 mod tokens;
 mod type_removal;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -54,6 +55,7 @@ use peer_service::PeerService;
 pub use peer_service::ServiceId;
 pub use placement::parse_placement_rule;
 pub use tokens::generate_token;
+pub use upgrade::WaitingNode;
 
 pub struct Control {
     node: NodeHandle,
@@ -62,6 +64,7 @@ pub struct Control {
     credentials: credential::CredentialCache,
     modules: modules::ModuleStore,
     key_file: KeyFile,
+    start_time: std::time::Instant,
     status: status::StatusCache,
     recovery: recovery::RecoveryState,
 }
@@ -77,10 +80,12 @@ impl Control {
             status: status::StatusCache::default(),
             node,
             key_file,
+            start_time: std::time::Instant::now(),
             recovery: recovery::RecoveryState::default(),
         });
         control.load_stored_catalog().await;
         control.start_catalog_services();
+        control.start_upgrade_services();
         control.start_time_services();
         control.start_module_services();
         control.start_status_services();

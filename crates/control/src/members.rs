@@ -195,6 +195,8 @@ impl Control {
             executable_hash: get_executable_hash(),
             replica_count: statistics.replica_count + statistics.dormant_replica_count,
             hosted_cell_count: statistics.hosted_cell_count,
+            cluster_version: Some(self.node.get_versions().await?.cluster),
+            uptime_ms: self.start_time.elapsed().as_millis() as u64,
         })
     }
 

@@ -36,6 +36,7 @@ pub enum ServiceId {
     FetchModuleChunk = 20,
     SetMode = 21,
     QueryModule = 22,
+    RaiseVersions = 23,
     QueryActivity = 32,
     RemoveReplica = 33,
     QueryVoteAbility = 34,

@@ -87,6 +87,8 @@ impl NodeProcess {
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         // Ctrl-C then reaches only the launcher.
         command.process_group(0);
+        // A local cluster starts as a whole, so no node of an earlier release remains.
+        command.env("CELLSWARM_CONVERT_DATA", "true");
         command.env(LAUNCHER_PID_VARIABLE, std::process::id().to_string());
         let child =
             command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?;

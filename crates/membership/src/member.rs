@@ -53,7 +53,7 @@ impl Profile {
             power: None,
             rack: None,
             weight: DEFAULT_WEIGHT,
-            software_version: env!("CARGO_PKG_VERSION").into(),
+            software_version: cellswarm_types::version::get_release(),
             zone: None,
         }
     }

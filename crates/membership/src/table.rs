@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use cellswarm_types::version::{ClusterVersion, MIN_CLUSTER_VERSION, next};
 use cellswarm_types::{CellId, CellName, PeerStatus, ReplicaId, ReplicaSet, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
@@ -61,6 +62,7 @@ pub(crate) struct MemberTable {
     /// The XOR of the digests of the records and removals in each bucket.
     bucket_digests: [u32; BUCKET_COUNT],
     replica_count: usize,
+    cluster_version: ClusterVersion,
     directory_cells: FxHashSet<CellId>,
     /// Built on first use, so that a burst of changes costs one rebuild.
     placement: OnceLock<Placement>,
@@ -80,6 +82,7 @@ impl MemberTable {
             removed_replicas: BTreeSet::new(),
             bucket_digests: [0; BUCKET_COUNT],
             replica_count: INITIAL_REPLICA_COUNT,
+            cluster_version: MIN_CLUSTER_VERSION,
             directory_cells: FxHashSet::default(),
             placement: OnceLock::new(),
             rules: Arc::default(),
@@ -171,6 +174,12 @@ impl MemberTable {
         self.versions
     }
 
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        if std::mem::replace(&mut self.cluster_version, version) != version {
+            self.invalidate_placement();
+        }
+    }
+
     pub fn apply_genesis(&mut self, genesis: &Genesis) {
         self.directory_cells =
             (0..genesis.directory_count).map(|index| CellName::new_directory(index).id()).collect();
@@ -182,7 +191,8 @@ impl MemberTable {
         if self.directory_cells.contains(&cell) {
             self.get_placement().select_directory_replicas(cell)
         } else {
-            self.get_placement().select_replicas(cell)
+            self.get_placement()
+                .select_replicas(next::get_placement_key(self.cluster_version, cell))
         }
     }
 

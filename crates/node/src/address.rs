@@ -38,6 +38,15 @@ impl JoinAddresses {
         Ok(addresses)
     }
 
+    /// Omits the names that do not resolve.
+    pub async fn resolve_host_names(&self) -> Vec<SocketAddr> {
+        let mut addresses = Vec::new();
+        for host_name in &self.host_names {
+            addresses.extend(tokio::net::lookup_host(host_name).await.into_iter().flatten());
+        }
+        addresses
+    }
+
     /// Keeps the node's join addresses current. A name keeps its last addresses while DNS is down.
     pub async fn resolve_periodically(self, node: NodeHandle, local_address: SocketAddr) {
         let mut resolved_addresses = vec![Vec::new(); self.host_names.len()];

@@ -74,8 +74,13 @@ impl Discovery {
         let replica = node.get_replica_id();
         let local = members.iter().find(|member| member.profile.replica == replica);
         let Some(address) = local.map(|member| member.profile.node_address) else { return };
+        let key = node.shared.lock_state().key.clone();
+        self.broadcast_address(&key, address).await;
+    }
+
+    pub async fn broadcast_address(&self, key: &SwarmKey, address: SocketAddr) {
         let Some(broadcast_ip) = find_broadcast_ip(address.ip()) else { return };
-        let beacon = encode_beacon(&node.shared.lock_state().key, address);
+        let beacon = encode_beacon(key, address);
         if let Err(error) = self.socket.send_to(&beacon, (broadcast_ip, self.port)).await {
             tracing::debug!(%error, %broadcast_ip, "cannot send a discovery beacon");
         }

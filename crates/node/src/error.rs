@@ -21,6 +21,8 @@ pub enum NodeError {
     InvalidProfile(#[from] ProfileError),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error("data directory {0} is of an earlier release, and the upgrade has not started")]
+    ConversionNotPermitted(std::path::PathBuf),
     #[error("cannot start a storage thread: {0}")]
     SpawnThread(io::Error),
     #[error(transparent)]

@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod conversion;
 mod cpu_monitor;
 mod discovery;
 mod error;
@@ -18,11 +19,13 @@ mod shared;
 mod socket;
 mod subscriber;
 mod time;
+mod versions;
 mod wall_clock;
 
 pub use cellswarm_protocol::ReplicaSummary;
 pub use cellswarm_runtime::{CalendarSource, DiskHealth, MAX_CALL_BYTES, TimeSettings};
 pub use config::NodeConfig;
+pub use conversion::PendingConversion;
 pub use discovery::DEFAULT_DISCOVERY_PORT;
 pub use error::NodeError;
 pub use event_loop::pause::wait_for_pause_end;

@@ -18,7 +18,7 @@ use crate::event_loop::EventLoop;
 use crate::memory_monitor::monitor_memory;
 use crate::shared::{Receivers, Shared};
 use crate::socket::DatagramPort;
-use crate::{NodeConfig, NodeError, NodeHandle, wall_clock};
+use crate::{NodeConfig, NodeError, NodeHandle, PendingConversion, wall_clock};
 
 /// Bytes that are unreadable in this many opens of the store count as damage.
 const MAX_OPEN_ATTEMPT_COUNT: u32 = 6;
@@ -44,6 +44,9 @@ pub async fn start_node(
 ) -> Result<(NodeHandle, JoinHandle<Result<(), NodeError>>), NodeError> {
     config.create_profile(ReplicaId::default(), config.listen_address).validate()?;
     let join_addresses = JoinAddresses::parse(&config.join_addresses)?;
+    if PendingConversion::inspect(&config).await?.is_some() {
+        return Err(NodeError::ConversionNotPermitted(config.data_directory));
+    }
     let data_directory = config.data_directory.clone();
     let file_system = Arc::new(run_blocking(move || OsFileSystem::open(&data_directory)).await?);
     let convert_error = |cause| NodeError::Bind { address: config.listen_address, cause };
@@ -154,6 +157,7 @@ async fn recover_store(
         let options = StoreOptions {
             mode,
             hardware_id,
+            // `start_node` has checked the permit.
             permits_conversion: true,
             treats_unreadable_as_corrupt,
             ..defaults

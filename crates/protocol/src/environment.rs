@@ -18,6 +18,9 @@ pub trait Environment: Engine {
 
     fn get_swarm_time(&self) -> SwarmTime;
 
+    /// Returns the version of the formats to write.
+    fn get_cluster_version(&self) -> cellswarm_types::version::ClusterVersion;
+
     /// Reports a swarm time that a cell has already observed.
     fn raise_swarm_time(&mut self, time: SwarmTime);
 

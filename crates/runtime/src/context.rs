@@ -6,6 +6,7 @@ use std::time::Duration;
 use cellswarm_membership::{Liveness, Member, Membership, Mode, normalize_label};
 use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{MAX_UNFRAGMENTED_BYTES, SendError, Transport};
+use cellswarm_types::version::{ClusterVersion, next};
 use cellswarm_types::{
     CellId, CellName, CellResult, ClockReading, DeploymentNumber, Engine, Invocation, LogPosition,
     LogRecord, PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, RunCost, RunOutcome,
@@ -61,6 +62,7 @@ impl<E> Context<E> {
         message: &[u8],
     ) {
         let now = self.local.now;
+        let message = &*next::encode_message(self.local.versions.durable.cluster, message);
         let result = self.transport.send_message(now, peer, priority, transfer_key, message);
         if let Err(SendError::UnknownPeer { .. }) = result
             && let Some(member) = self.membership.get_member(peer)
@@ -132,6 +134,10 @@ impl<E: Engine> Environment for Context<E> {
 
     fn get_swarm_time(&self) -> SwarmTime {
         self.local.get_swarm_time()
+    }
+
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.local.versions.durable.cluster
     }
 
     fn raise_swarm_time(&mut self, time: SwarmTime) {

@@ -1,4 +1,4 @@
-//! The runtime's part of each handshake: swarm identity, the rollback check and the swarm clock.
+//! The runtime's part of each handshake: swarm identity, versions, the rollback check and the swarm clock.
 //!
 //! # Invariant
 //!
@@ -8,17 +8,26 @@
 use cellswarm_storage::{BootHistory, BootId};
 use cellswarm_transport::HandshakePolicy;
 use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::version::Versions;
 use cellswarm_types::{LogPosition, ReplicaId, SwarmTime, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::StopReason;
 use crate::clock::{CalendarState, NodeClock};
+use crate::versions::{Refusal, VersionOffer, VersionState};
 use crate::witness::{Observation, WitnessTable};
 
+/// Is the same in every cluster version, because it carries the check of the versions.
 #[derive(Serialize, Deserialize)]
-struct HandshakePayload {
+pub(crate) struct PayloadHeader {
     /// Present if the sender holds a durable genesis record.
-    swarm_id: Option<u64>,
+    pub swarm_id: Option<u64>,
+    versions: VersionOffer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HandshakePayload {
+    header: PayloadHeader,
     swarm_time: SwarmTime,
     /// A host thus knows the calendar time of a majority before it runs a handler.
     calendar: CalendarState,
@@ -40,6 +49,9 @@ pub(crate) struct LocalState {
     /// False until the rollback check of this start has ended.
     pub is_disk_verified: bool,
     pub stop_reason: Option<StopReason>,
+    pub versions: VersionState,
+    /// Why the latest payload was refused.
+    pub refusal: Refusal,
 }
 
 impl LocalState {
@@ -69,6 +81,17 @@ impl LocalState {
         !is_rolled_back
     }
 
+    fn verify_header(&mut self, peer: ReplicaId, header: &PayloadHeader) -> Result<(), Refusal> {
+        let mut offer = header.versions;
+        match header.swarm_id {
+            Some(swarm_id) if !self.adopt_swarm_id(swarm_id) => return Err(Refusal::OtherSwarm),
+            Some(_) => {}
+            // The peer may have its versions from another swarm.
+            None => offer.stored = Versions::INITIAL,
+        }
+        self.versions.verify_offer(peer, offer)
+    }
+
     /// Adopts `swarm_id` if the node has none. Returns false if it has another.
     pub fn adopt_swarm_id(&mut self, swarm_id: u64) -> bool {
         *self.swarm_id.get_or_insert(swarm_id) == swarm_id
@@ -78,7 +101,10 @@ impl LocalState {
 impl HandshakePolicy for LocalState {
     fn build_payload(&mut self, peer: ReplicaId) -> Vec<u8> {
         codec::encode(&HandshakePayload {
-            swarm_id: self.swarm_id.filter(|_| self.is_initialized),
+            header: PayloadHeader {
+                swarm_id: self.swarm_id.filter(|_| self.is_initialized),
+                versions: self.versions.create_offer(),
+            },
             swarm_time: self.get_swarm_time(),
             calendar: self.clock.get_calendar_state(self.now),
             boot_id: self.boots.get_boot_id(),
@@ -87,17 +113,19 @@ impl HandshakePolicy for LocalState {
     }
 
     fn verify_payload(&mut self, peer: ReplicaId, payload: &[u8]) -> bool {
-        let Ok(payload) = codec::decode::<HandshakePayload>(payload) else { return false };
-        if payload.swarm_id.is_some_and(|swarm_id| !self.adopt_swarm_id(swarm_id)) {
+        let Ok(header) = codec::decode::<PayloadHeader>(payload) else { return false };
+        if let Err(refusal) = self.verify_header(peer, &header) {
+            self.refusal = refusal;
             return false;
         }
+        let Ok(payload) = codec::decode::<HandshakePayload>(payload) else { return false };
         let mut observations = payload.observations.into_iter().flatten();
         if !observations.all(|observation| self.check_observation(peer, observation)) {
             return false;
         }
         self.raise_swarm_time(payload.swarm_time);
         self.clock.merge_calendar(self.now, payload.calendar);
-        self.witnesses.record_handshake(peer, payload.boot_id, payload.swarm_id);
+        self.witnesses.record_handshake(peer, payload.boot_id, header.swarm_id);
         true
     }
 }

@@ -9,6 +9,7 @@
 mod calls;
 mod clock;
 mod context;
+mod conversion;
 mod disk;
 mod event;
 mod handshake;
@@ -17,12 +18,14 @@ mod message;
 mod quorum_check;
 mod runtime;
 mod startup;
+mod versions;
 mod witness;
 
 pub use calls::{CallId, IncomingCall, MAX_CALL_BYTES, PeerCall};
 pub use clock::{
     CalendarSource, ClockStatus, SystemBoot, TimeSettings, WallClockOrigin, WallClockSample,
 };
+pub use conversion::{ConvertedPeerSearch, StoredSwarm};
 pub use disk::DiskHealth;
 pub use event::{Event, Statistics, StopReason};
 pub use runtime::Runtime;

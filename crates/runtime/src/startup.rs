@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, Genesis, Profile, Snapshot};
 use cellswarm_storage::{
-    FileSystem, NamedFiles, OpenMode, Recovered, StorageResult, Store, StoreOptions,
+    FileSystem, NamedFiles, OpenMode, Recovered, StorageError, StorageResult, Store, StoreOptions,
     tolerate_corruption,
 };
 use cellswarm_transport::SwarmKey;
+use cellswarm_types::version::{Versions, get_max_cluster_version};
 use cellswarm_types::{ReplicaId, SwarmTime, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -54,15 +55,18 @@ pub enum StateFile {
     /// The witness table changes too often for a rename, so two files are overwritten alternately.
     FirstEvidence,
     SecondEvidence,
+    /// Absent until the first upgrade is finalized.
+    Versions,
 }
 
 impl StateFile {
-    pub(crate) const ALL: [Self; 5] = [
+    pub(crate) const ALL: [Self; 6] = [
         Self::Genesis,
         Self::Members,
         Self::Observations,
         Self::FirstEvidence,
         Self::SecondEvidence,
+        Self::Versions,
     ];
     /// Indexed by the parity of [`StoredEvidence::sequence`].
     pub(crate) const EVIDENCE: [Self; 2] = [Self::FirstEvidence, Self::SecondEvidence];
@@ -74,19 +78,23 @@ impl StateFile {
             Self::Observations => "observations",
             Self::FirstEvidence => "evidence-0",
             Self::SecondEvidence => "evidence-1",
+            Self::Versions => "versions",
         }
     }
 
     /// Performs a [`crate::Event::WriteFile`]. Blocks on the disk.
     pub fn write_content(self, files: &NamedFiles, content: &[u8]) -> StorageResult<()> {
         if Self::EVIDENCE.contains(&self) {
-            files.overwrite_file(self.get_name(), content)
-        } else {
-            files.write_file(self.get_name(), content)
+            return files.overwrite_file(self.get_name(), content);
         }
+        files.write_file(self.get_name(), content)?;
+        if let (Self::Versions, Ok(Versions { cluster, .. })) = (self, codec::decode(content)) {
+            files.raise_cluster_version(cluster);
+        }
+        Ok(())
     }
 
-    fn read_content<T: DeserializeOwned>(
+    pub(crate) fn read_content<T: DeserializeOwned>(
         self,
         files: &NamedFiles,
         options: &StoreOptions,
@@ -116,6 +124,7 @@ pub struct StoredState {
     pub(crate) observations: Observations,
     pub(crate) evidence: StoredEvidence,
     pub(crate) clock: Option<StoredClock>,
+    pub(crate) versions: Versions,
 }
 
 /// Opens the store and reads the runtime's files. Blocks on `file_system`.
@@ -123,15 +132,25 @@ pub fn open_store(
     file_system: Arc<dyn FileSystem>,
     mut options: StoreOptions,
 ) -> StorageResult<(Store, StoredState)> {
+    let files = NamedFiles::from_file_system(file_system.clone());
+    let versions = StateFile::Versions.read_content(&files, &options)?.unwrap_or(Versions::INITIAL);
+    if versions.required > get_max_cluster_version() {
+        return Err(StorageError::UnsupportedFormat {
+            path: file_system.get_path().into(),
+            found: versions.required.into(),
+            supported: get_max_cluster_version().into(),
+        });
+    }
     // A node votes only after it has stored the genesis record. A copy without that record, such as
     // an image that was booted before it was duplicated, therefore loses nothing by retiring.
-    let file_names = NamedFiles::from_file_system(file_system.clone()).list_files()?;
+    let file_names = files.list_files()?;
     let has_genesis = file_names.iter().any(|name| name == StateFile::Genesis.get_name());
     if matches!(options.mode, OpenMode::Normal) && !has_genesis {
         options.mode = OpenMode::RetireCopy;
     }
     let (store, recovered) = Store::open(file_system, options.clone())?;
     let files = store.get_named_files();
+    files.raise_cluster_version(versions.cluster);
     let mut copies: Vec<StoredEvidence> = Vec::new();
     for file in StateFile::EVIDENCE {
         match file.read_content(&files, &options)? {
@@ -141,6 +160,7 @@ pub fn open_store(
     }
     let state = StoredState {
         recovered,
+        versions,
         genesis: StateFile::Genesis.read_content(&files, &options)?,
         members: StateFile::Members.read_content(&files, &options)?,
         observations: StateFile::Observations.read_content(&files, &options)?.unwrap_or_default(),

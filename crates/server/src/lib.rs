@@ -4,6 +4,7 @@
 //! every authorization decision. It runs on the node's event-loop thread and must never block it.
 
 mod call_slots;
+mod conversion;
 mod http;
 mod lifecycle;
 mod listener;

@@ -9,17 +9,19 @@ use anyhow::{Context, Result};
 use cellswarm_control::{Control, Deadline, load_stored_keys};
 use cellswarm_node::start_node;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::NodeSettings;
+use crate::conversion::wait_for_conversion_permit;
 use crate::http::{parse_origin, serve_http};
 use crate::logging::start_logging;
 use crate::mqtt::{bind_mqtt_listener, serve_mqtt};
 use crate::routes::create_router;
 use crate::state::ServerState;
-use crate::systemd::{report_liveness, report_stopping};
+use crate::systemd::{report_converting, report_liveness, report_stopping};
 use crate::tls::load_operator_certificate;
 
 /// A restarted node waits this long to learn of the revocations and deployments that it missed.
@@ -41,18 +43,21 @@ struct AddressTask {
 pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Result<()> {
     let _log_guard = start_logging(&settings);
     let (mut config, key_file) = settings.load_node_config()?;
-    let operator_certificate = load_operator_certificate(&settings)?;
+    let operator_certificate = load_operator_certificate(&settings)?.map(Arc::new);
+    load_stored_keys(&mut config).await;
+    let certificate = operator_certificate.clone();
+    let has_waited = wait_for_conversion_permit(&settings, &config, &key_file, certificate).await?;
+    let conversion_report = has_waited.then(|| tokio::spawn(report_converting()));
     let http_socket = bind_socket(settings.http).with_context(|| {
         format!("cannot listen on --http {}; choose another address", settings.http)
     })?;
     config.http_address = Some(http_socket.local_addr()?);
     let mqtt_listener = bind_mqtt_listener(&settings).await?;
     config.mqtt_address = mqtt_listener.as_ref().map(TcpListener::local_addr).transpose()?;
-    load_stored_keys(&mut config).await;
     let node_name = config.name.clone();
     let (node, mut node_task) = start_node(config).await?;
     let mut state = ServerState::new(Control::start(node, key_file).await, &settings);
-    state.tls.operator_certificate = operator_certificate.map(Arc::new);
+    state.tls.operator_certificate = operator_certificate;
     let state = Arc::new(state);
     tokio::spawn(state.clone().invalidate_host_names());
     tokio::spawn(state.stall_monitor.clone().record_ticks());
@@ -65,6 +70,7 @@ pub async fn run_node(settings: NodeSettings, stop_signal: impl Future) -> Resul
         mqtt_listener,
         address_task.clone(),
     ));
+    conversion_report.inspect(JoinHandle::abort);
     tokio::spawn(report_liveness(state.control.node().clone()));
 
     tokio::select! {

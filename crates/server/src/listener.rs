@@ -41,7 +41,7 @@ const AUTHENTICATION_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Applies once half of the memory for connections is in use. Replacing them fragments the heap, so
 /// they would otherwise take more than all of it.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 512;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// This many connections above the limit get an error response. Further ones are closed.
 const MAX_REFUSED_CONNECTIONS: usize = 64;
 /// A connection needs room for this many more of its size, so large ones leave room for devices.
@@ -55,7 +55,7 @@ const MAX_OPERATOR_CONNECTIONS: usize = 32;
 /// The store keeps each of its data files open, and a large one has several hundred.
 const RESERVED_FILE_DESCRIPTORS: u64 = 1024;
 /// The record type of a handshake (RFC 8446, section 5.1).
-const TLS_HANDSHAKE_BYTE: u8 = 22;
+pub const TLS_HANDSHAKE_BYTE: u8 = 22;
 /// With the default of rustls, 512 slow readers would hold 32 MiB of encrypted records.
 const MAX_UNSENT_TLS_BYTES: usize = 8 << 10;
 

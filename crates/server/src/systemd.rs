@@ -21,6 +21,28 @@ pub async fn report_liveness(node: NodeHandle) {
     }
 }
 
+/// Reports a node that waits for `reason` as started, so that `systemctl restart` returns. It never
+/// returns itself.
+pub async fn report_waiting(reason: &'static str) {
+    send_notification(NotifyState::Ready).await;
+    send_notification(NotifyState::Status(reason)).await;
+    reset_watchdog_periodically().await;
+}
+
+/// Covers a conversion after [`report_waiting`], which can take minutes. It never returns.
+pub async fn report_converting() {
+    send_notification(NotifyState::Status("")).await;
+    reset_watchdog_periodically().await;
+}
+
+async fn reset_watchdog_periodically() {
+    while let Some(watchdog_timeout) = sd_notify::watchdog_enabled() {
+        send_notification(NotifyState::Watchdog).await;
+        tokio::time::sleep(watchdog_timeout / NOTIFICATIONS_PER_TIMEOUT).await;
+    }
+    std::future::pending().await
+}
+
 pub async fn report_stopping() {
     send_notification(NotifyState::Stopping).await;
 }

@@ -2,11 +2,13 @@
 
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU16;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::version::MIN_CLUSTER_VERSION;
 use serde::de::DeserializeOwned;
 
 use crate::{File, FileSystem, StorageError, StorageResult, StorageStatistics, lock_mutex};
@@ -19,6 +21,8 @@ const READ_PAGE_BYTES: u64 = 4096;
 pub(crate) struct Directory {
     file_system: Arc<dyn FileSystem>,
     statistics: Arc<Mutex<StorageStatistics>>,
+    /// The format to write, which is the cluster version.
+    pub version: Arc<AtomicU16>,
     page_bytes: u64,
     reads_unreadable_pages_as_zeros: bool,
 }
@@ -26,7 +30,14 @@ pub(crate) struct Directory {
 impl Directory {
     pub fn new(file_system: Arc<dyn FileSystem>, page_bytes: u64) -> Self {
         let statistics = Arc::default();
-        Self { file_system, statistics, page_bytes, reads_unreadable_pages_as_zeros: false }
+        let version = Arc::new(MIN_CLUSTER_VERSION.into());
+        Self {
+            file_system,
+            statistics,
+            version,
+            page_bytes,
+            reads_unreadable_pages_as_zeros: false,
+        }
     }
 
     /// Makes an unreadable page fail the checksums of its entries instead of failing the read.

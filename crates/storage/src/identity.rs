@@ -161,8 +161,14 @@ fn recover_replica(
 /// What the manifest of a replica ID says in any format.
 pub(crate) struct History {
     pub format: Format,
-    boots: BootHistory,
+    pub boots: BootHistory,
     synced_position: LogPosition,
+}
+
+impl History {
+    pub fn is_legacy(&self) -> bool {
+        matches!(self.format, Format::Legacy)
+    }
 }
 
 impl<F: FileList> From<Manifest<F>> for History {
@@ -187,7 +193,7 @@ pub(crate) fn read_history(directory: &Directory, replica: ReplicaId) -> Storage
 }
 
 /// Returns the owners of the files in `directory`, most recently booted first.
-fn find_replicas(directory: &Directory) -> StorageResult<Vec<ReplicaId>> {
+pub(crate) fn find_replicas(directory: &Directory) -> StorageResult<Vec<ReplicaId>> {
     let names = directory.list_files()?;
     let mut replicas: Vec<_> = names.iter().filter_map(|name| parse_replica(name)).collect();
     replicas.dedup();

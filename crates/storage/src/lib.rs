@@ -16,6 +16,7 @@ mod boot;
 mod catalog;
 mod cell_index;
 mod cell_state;
+mod conversion_permit;
 mod data_file;
 mod directory;
 mod driver;
@@ -46,6 +47,7 @@ mod store;
 mod sync_policy;
 
 pub use boot::{BootHistory, BootId};
+pub use conversion_permit::UnconvertedDirectory;
 pub use driver::{Command, Driver, DriverOptions, QueueFull, StorageEvent};
 pub use error::{StorageError, StorageResult, tolerate_corruption};
 pub use file_system::{DiskFault, File, FileSystem, MemoryFileSystem, OsFileSystem};

@@ -1,6 +1,9 @@
 //! Small checksummed files that other crates keep in the data directory. They outlive a retirement.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+
+use cellswarm_types::version::ClusterVersion;
 
 use crate::atomic_file::{TRAILER_BYTES, read_content, write_atomically, write_content};
 use crate::directory::Directory;
@@ -29,6 +32,11 @@ impl NamedFiles {
         Self::new(Directory::new(file_system, 1))
     }
 
+    /// Sets the format of all later writes, also those of the store that these files belong to.
+    pub fn raise_cluster_version(&self, version: ClusterVersion) {
+        self.directory.version.fetch_max(version, Relaxed);
+    }
+
     /// Replaces the file atomically. `content` is durable when this returns `Ok`.
     pub fn write_file(&self, name: &str, content: &[u8]) -> StorageResult<()> {
         let _guard = lock_mutex(&self.write_lock);
@@ -42,7 +50,9 @@ impl NamedFiles {
         let mut bytes = content.to_vec();
         bytes.resize(length - TRAILER_BYTES, 0);
         match self.directory.open_optional_file(&get_file_name(name)?)? {
-            Some(file) if file.get_length()? == length as u64 => write_content(&file, bytes),
+            Some(file) if file.get_length()? == length as u64 => {
+                write_content(&self.directory, &file, bytes)
+            }
             _ => self.write_file(name, &bytes),
         }
     }

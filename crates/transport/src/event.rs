@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 
 use cellswarm_types::ReplicaId;
+use cellswarm_types::version::{MIN_CLUSTER_VERSION, get_max_cluster_version};
 use serde::Serialize;
 
-use crate::wire::{MAX_MESSAGE_BYTES, WIRE_VERSION};
+use crate::wire::MAX_MESSAGE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -21,8 +22,9 @@ pub enum HandshakeError {
     #[error("the remote node uses a different swarm key; give every node the same key file")]
     WrongKey,
     #[error(
-        "the remote node uses wire version {remote_version} and this node uses {WIRE_VERSION}; \
-         install compatible releases on both"
+        "the remote node uses wire version {remote_version} and this node supports \
+         {MIN_CLUSTER_VERSION} to {}; install the later release on both, and see `cellswarm upgrade status`",
+        get_max_cluster_version()
     )]
     IncompatibleVersion { remote_version: u16 },
     #[error("the address belongs to replica {actual}")]

@@ -35,7 +35,7 @@ pub use key::{InvalidSwarmKey, SwarmKey};
 pub use transport::{HandshakePolicy, Received, Transport};
 pub use wire::{
     MAX_DATAGRAM_BYTES, MAX_HANDSHAKE_PAYLOAD_BYTES, MAX_MESSAGE_BYTES, MAX_UNFRAGMENTED_BYTES,
-    MIN_DATAGRAM_BYTES, WIRE_VERSION,
+    MIN_DATAGRAM_BYTES,
 };
 
 const PRIORITY_COUNT: usize = 4;

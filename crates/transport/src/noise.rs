@@ -4,6 +4,7 @@
 //! message, and each data packet, depends on both ephemeral keys and is therefore fresh.
 
 use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::version::ClusterVersion;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -12,7 +13,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::SwarmKey;
-use crate::wire::{Hello, MAX_DATAGRAM_BYTES, SetupHeader, WIRE_VERSION};
+use crate::wire::{Hello, MAX_DATAGRAM_BYTES, SetupHeader};
 
 const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_ChaChaPoly_SHA256";
 
@@ -26,17 +27,20 @@ pub struct SessionKeys {
     pub send: [u8; 32],
     pub receive: [u8; 32],
     pub swarm_key_fingerprint: u64,
+    /// The format of the session's packets, which the initiator has chosen.
+    pub version: ClusterVersion,
 }
 
 pub struct NoiseHandshake {
     state: Box<HandshakeState>,
+    pub version: ClusterVersion,
     swarm_key_fingerprint: u64,
 }
 
 impl NoiseHandshake {
-    pub fn new(role: Role, key: &SwarmKey, rng: &mut StdRng) -> Self {
+    pub fn new(role: Role, version: ClusterVersion, key: &SwarmKey, rng: &mut StdRng) -> Self {
         let parameters = NOISE_PROTOCOL.parse().expect("NOISE_PROTOCOL is a valid name");
-        let prologue = encode(&("cellswarm", WIRE_VERSION));
+        let prologue = encode(&("cellswarm", version));
         let state = Builder::with_resolver(parameters, Box::new(SeededResolver(rng.random())))
             .psk(0, key.as_bytes())
             .and_then(|builder| builder.prologue(&prologue))
@@ -45,7 +49,7 @@ impl NoiseHandshake {
                 Role::Responder => builder.build_responder(),
             })
             .expect("SeededResolver provides every primitive of NOISE_PROTOCOL");
-        Self { state: Box::new(state), swarm_key_fingerprint: key.compute_fingerprint() }
+        Self { state: Box::new(state), version, swarm_key_fingerprint: key.compute_fingerprint() }
     }
 
     /// Returns the setup packet that carries this side's Noise message.
@@ -68,7 +72,12 @@ impl NoiseHandshake {
         let (first, second) = self.state.dangerously_get_raw_split();
         let (send, receive) =
             if self.state.is_initiator() { (first, second) } else { (second, first) };
-        SessionKeys { send, receive, swarm_key_fingerprint: self.swarm_key_fingerprint }
+        SessionKeys {
+            send,
+            receive,
+            swarm_key_fingerprint: self.swarm_key_fingerprint,
+            version: self.version,
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 //! authentication fails, and its `Reset` causes a new handshake.
 
 use cellswarm_types::codec::{decode_next, encode_into};
+use cellswarm_types::version::next;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 use crate::noise::SessionKeys;
@@ -64,7 +65,7 @@ impl Session {
 
     /// The header needs no associated data: its index selects the key, and its counter the nonce.
     pub fn encrypt_packet(&mut self, packet: &mut Vec<u8>) {
-        let nonce = create_nonce(self.next_counter);
+        let nonce = create_nonce(&self.keys, self.next_counter);
         self.next_counter += 1;
         let tag = create_cipher(&self.keys.send)
             .seal_in_place_separate_tag(nonce, Aad::empty(), &mut packet[DATA_HEADER_BYTES..])
@@ -81,7 +82,11 @@ impl Session {
         let difference = header.truncated_counter.wrapping_sub(expected_counter as u16) as i16;
         let counter = expected_counter.wrapping_add_signed(difference.into());
         let mut frames: &[u8] = create_cipher(&self.keys.receive)
-            .open_in_place(create_nonce(counter), Aad::empty(), &mut packet[DATA_HEADER_BYTES..])
+            .open_in_place(
+                create_nonce(&self.keys, counter),
+                Aad::empty(),
+                &mut packet[DATA_HEADER_BYTES..],
+            )
             .map_err(|_| DecryptError::NotAuthentic)?;
         if !self.received_counters.insert(counter) {
             return Err(DecryptError::Replayed);
@@ -97,8 +102,9 @@ fn create_cipher(key: &[u8; 32]) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes"))
 }
 
-fn create_nonce(counter: u64) -> Nonce {
+fn create_nonce(keys: &SessionKeys, counter: u64) -> Nonce {
     let mut nonce = [0; 12];
+    nonce[0] = next::get_nonce_prefix(keys.version);
     nonce[4..].copy_from_slice(&counter.to_le_bytes());
     Nonce::assume_unique_for_key(nonce)
 }

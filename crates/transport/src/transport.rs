@@ -8,6 +8,7 @@ mod sessions;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
+use cellswarm_types::version::{ClusterVersion, MIN_CLUSTER_VERSION};
 use cellswarm_types::{PathDelay, PathStatistics, RateBucket, ReplicaId, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -53,6 +54,7 @@ pub struct Transport {
     replica: ReplicaId,
     /// The primary key first.
     keys: Vec<SwarmKey>,
+    cluster_version: ClusterVersion,
     rng: StdRng,
     watermark: u64,
     peers: FxHashMap<ReplicaId, Box<Peer>>,
@@ -79,6 +81,7 @@ impl Transport {
         Self {
             replica,
             keys: vec![primary_key],
+            cluster_version: MIN_CLUSTER_VERSION,
             rng: StdRng::from_seed(seed),
             watermark: 0,
             peers: FxHashMap::default(),
@@ -110,6 +113,11 @@ impl Transport {
         self.disconnect_peer(peer);
         self.peers.remove(&peer);
         self.delayed_peers.remove(&peer);
+    }
+
+    /// Sets the version of the handshakes that this node starts. It answers every supported one.
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = version;
     }
 
     /// Sets the value that each later packet carries.

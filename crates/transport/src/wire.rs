@@ -9,7 +9,7 @@
 //! setup packet   SETUP_PREFIX (4) | SetupHeader | Noise message, if any
 //! ```
 //!
-//! The prefix and the layouts of `Initiation` and `Refusal` are the same in every wire version,
+//! The prefix and the layouts of `Initiation` and `Refusal` are the same in every cluster version,
 //! because they carry the version check.
 
 use std::time::Duration;
@@ -18,10 +18,6 @@ use cellswarm_types::codec::{DecodeError, decode_next, encode_into};
 use cellswarm_types::{Priority, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-/// The version of this format and of everything that it carries: the handshake payload, protocol,
-/// gossip and runtime messages, and the requests and responses of peer services. Raise it if the
-/// previous release would misread any of them. docs/installation.md has the rules.
-pub const WIRE_VERSION: u16 = 6;
 /// The UDP payload of an IPv6 packet at an MTU of 1500.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;
 /// Every path must carry this much: the UDP payload of an IPv4 packet of 576 bytes.

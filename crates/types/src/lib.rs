@@ -34,6 +34,7 @@ mod subscription;
 mod table;
 mod time;
 mod value;
+pub mod version;
 
 pub use base::*;
 pub use clock::*;

@@ -12,11 +12,13 @@ use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{BackupId, CellListQuery, RouteList, RuleList, StartedBackup, StoredTokenPage};
 use cellswarm_client::{CellName, Client, Method};
+use cellswarm_types::version::{ClusterVersion, MIN_CLUSTER_VERSION, get_max_cluster_version};
 use cellswarm_types::{Value, codec};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::Serialize;
 
 use super::cell::collect_cell_pages;
+use super::upgrade::read_upgrade_status;
 use crate::backup_file::{BackupWriter, CellRecord, Manifest, TypeRecord};
 use crate::progress::create_progress_bar;
 pub use crate::transfer::TransferArguments as Arguments;
@@ -44,7 +46,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 async fn write_backup(arguments: &Arguments) -> Result<Report> {
     let (client, pacer) = (arguments.create_client()?, arguments.create_pacer());
-    let mut writer = BackupWriter::create(&arguments.file)?;
+    let version = read_required_version(&client).await?;
+    ensure!(
+        version <= get_max_cluster_version(),
+        "the swarm has cluster version {version}; use the command line of its release"
+    );
+    let mut writer = BackupWriter::create(&arguments.file, version)?;
     let StartedBackup { backup, generation, time_zone, time_sources, floating_addresses } =
         retry_request(|| client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new())).await?;
     let deployments = client.list_types().await?.types;
@@ -77,7 +84,18 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         retry_request(|| client.list_types()).await?.types == deployments,
         "a type was deployed during the backup; run it again"
     );
+    ensure!(
+        read_required_version(&client).await? == version,
+        "an upgrade was finalized during the backup; run it again"
+    );
     Ok(Report { cell_count, type_count: manifest.types.len(), file_bytes: writer.commit_file()? })
+}
+
+/// Returns a version that no value of the swarm exceeds.
+async fn read_required_version(client: &Client) -> Result<ClusterVersion> {
+    let status = retry_request(|| read_upgrade_status(client)).await?;
+    Ok(status
+        .map_or(MIN_CLUSTER_VERSION, |status| status.required_version.max(MIN_CLUSTER_VERSION)))
 }
 
 fn encode_entries(entries: BTreeMap<String, impl Serialize>) -> Result<BTreeMap<String, String>> {

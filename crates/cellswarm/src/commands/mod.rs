@@ -35,6 +35,7 @@ mod test;
 mod time;
 mod timer;
 mod token;
+mod upgrade;
 
 pub use cell::list_all_cells;
 
@@ -84,8 +85,10 @@ pub enum Command {
     Drain(drain::Arguments),
     /// Move a node's replicas to other nodes, and remove it permanently
     Decommission(decommission::Arguments),
-    /// Restart every node with no cell unavailable; an upgrade needs the same wire version
+    /// Restart every node with no cell unavailable, or all together
     Reboot(reboot::Arguments),
+    /// Show the members' releases and the cluster version, or finalize an upgrade
+    Upgrade(upgrade::Arguments),
     /// Copy every cell and type to a file
     Backup(backup::Arguments),
     /// Load a backup into a swarm that has no user cells, or put chosen cells back in a running one
@@ -139,6 +142,7 @@ impl Command {
             Self::Drain(arguments) => drain::run(arguments).await,
             Self::Decommission(arguments) => decommission::run(arguments).await,
             Self::Reboot(arguments) => reboot::run(arguments).await,
+            Self::Upgrade(arguments) => upgrade::run(arguments).await,
             Self::Backup(arguments) => backup::run(arguments).await,
             Self::Restore(arguments) => restore::run(arguments).await,
             Self::Export(arguments) => export::run(arguments),

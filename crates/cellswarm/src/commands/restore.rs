@@ -11,6 +11,7 @@ use cellswarm_api::{
 };
 use cellswarm_client::{CellName, Client, ErrorCode, Method};
 use cellswarm_control::get_observed_time;
+use cellswarm_types::version::MIN_CLUSTER_VERSION;
 use cellswarm_types::{CellPattern, SwarmTime, Value, get_generation};
 use futures_util::stream::{self, TryStreamExt};
 use serde::de::IgnoredAny;
@@ -61,6 +62,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     ensure!(
         backup.has_tokens || !keep_tokens,
         "{} is from a release before 0.3.0 and has no tokens; restore it without --keep-tokens",
+        transfer.file.display()
+    );
+    let status = super::upgrade::read_upgrade_status(&client).await?;
+    ensure!(
+        status.is_none_or(|status| backup
+            .reader
+            .fits_cluster_version(status.cluster_version.max(MIN_CLUSTER_VERSION))),
+        "{} is from a later cluster version; install its release, and run `cellswarm upgrade finalize`",
         transfer.file.display()
     );
     let request = RestoreState {

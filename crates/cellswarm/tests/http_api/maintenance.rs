@@ -35,6 +35,8 @@ async fn reboots_every_node_under_load_and_splits_a_domain_that_holds_a_majority
         }
     })
     .await;
+    // The node that has run longest restarts last.
+    (1..4).for_each(|index| swarm.restart_node(index, "/readyz"));
     swarm.increment_counters(20);
     let client = Client::new(swarm.cluster.build_client_config()).unwrap();
     let is_stopped = Arc::new(AtomicBool::new(false));
@@ -62,10 +64,10 @@ async fn reboots_every_node_under_load_and_splits_a_domain_that_holds_a_majority
     is_stopped.store(true, Ordering::Relaxed);
 
     let report: Value = serde_json::from_slice(&reboot.join().unwrap().unwrap()).unwrap();
-    assert_eq!(report["batches"], json!([["node-1"], ["node-2"], ["node-3"], ["node-4"]]));
+    assert_eq!(report["batches"], json!([["node-4"], ["node-3"], ["node-2"], ["node-1"]]));
     assert!(writers.join_all().await.into_iter().all(|count| count > 4));
-    for node in &swarm.cluster.nodes {
-        assert_eq!(get_activity(&swarm, &node.options.name)["boot_count"], 2);
+    for (node, expected) in swarm.cluster.nodes.iter().zip([2, 3, 3, 3]) {
+        assert_eq!(get_activity(&swarm, &node.options.name)["boot_count"], expected);
     }
     swarm.assert_counters(20, 1);
 }
@@ -73,7 +75,7 @@ async fn reboots_every_node_under_load_and_splits_a_domain_that_holds_a_majority
 #[tokio::test]
 async fn reboot_stops_when_the_command_fails_or_a_majority_is_at_risk() {
     let mut swarm = Swarm::start(3).await;
-    let error = swarm.run_command("reboot -- false").unwrap_err();
+    let error = swarm.run_command("reboot --nodes node-1 -- false").unwrap_err();
     assert_contains(&error, "the command for node-1 failed");
     swarm.wait_for_status(0, "alive");
     let version = env!("CARGO_PKG_VERSION");
@@ -82,7 +84,8 @@ async fn reboot_stops_when_the_command_fails_or_a_majority_is_at_risk() {
 
     swarm.cluster.nodes[2].kill_process();
     swarm.wait_for_status(2, "down");
-    let error = swarm.run_command("reboot --wait-timeout 10 -- false").unwrap_err();
+    let error =
+        swarm.run_command("reboot --nodes node-1,node-3 --wait-timeout 10 -- false").unwrap_err();
     assert_contains(&error, "no current majority without node-1");
 }
 

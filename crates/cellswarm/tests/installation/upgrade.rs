@@ -5,8 +5,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use cellswarm_launcher::Signal;
-use cellswarm_transport::WIRE_VERSION;
 use cellswarm_transport::wire::{Datagram, SetupHeader, decode_datagram};
+use cellswarm_types::version::MIN_CLUSTER_VERSION;
 use serde_json::Value;
 
 use crate::support::{BINARY, Swarm, assert_contains, wait_until};
@@ -70,9 +70,9 @@ async fn refuses_a_peer_with_another_wire_version() {
     let node = &swarm.cluster.nodes[0];
     let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
     peer.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    let (version, id) = (WIRE_VERSION + 1, 7);
+    let (version, id) = (MIN_CLUSTER_VERSION + 1, 7);
     let expected =
-        format!("uses wire version {version} and this node uses {WIRE_VERSION}; install");
+        format!("uses wire version {version} and this node supports {MIN_CLUSTER_VERSION} to");
     // The node limits the rate of such warnings.
     wait_until(|| {
         peer.send_to(&SetupHeader::Initiation { version, id }.encode(), node.listen_address())
@@ -81,7 +81,7 @@ async fn refuses_a_peer_with_another_wire_version() {
     });
     let mut reply = [0; 64];
     let length = peer.recv(&mut reply).unwrap();
-    let refusal = SetupHeader::Refusal { version: WIRE_VERSION, id };
+    let refusal = SetupHeader::Refusal { version: MIN_CLUSTER_VERSION, id };
     assert_eq!(decode_datagram(&reply[..length]).unwrap(), Datagram::Setup(refusal, &[]));
 }
 

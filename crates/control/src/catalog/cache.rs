@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellswarm_storage::NamedFiles;
 use cellswarm_types::{CellError, ErrorCode, codec};
 use tokio::sync::{Mutex, watch};
 
@@ -22,6 +23,21 @@ pub(crate) struct CatalogCache {
     /// Locked during a commit, so that updates through this node do not conflict with each other.
     pub(super) commit_locks: ShardMap<Mutex<()>>,
     pub(super) refresh: RefreshState,
+}
+
+impl Catalog {
+    /// Returns the shards that are intact on disk. Blocks on the disk.
+    pub(crate) fn read_files(files: &NamedFiles) -> Self {
+        let mut catalog = Self::default();
+        for shard in Shard::list_all() {
+            if let Ok(Some(contents)) = files.read_file(&shard.format_file_name())
+                && let Ok(entries) = codec::decode(&contents)
+            {
+                catalog.set_shard(shard, entries);
+            }
+        }
+        catalog
+    }
 }
 
 impl Control {

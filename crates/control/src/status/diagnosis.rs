@@ -286,7 +286,7 @@ impl<'a> Diagnosis<'a> {
             (Warning, "version_skew"),
             |node| node.software_version != common_version,
             &format!("Not running version {common_version}, as most nodes do"),
-            "Install one version everywhere, and restart the nodes with `cellswarm reboot`.",
+            "Install one release everywhere, restart the nodes with `cellswarm reboot`, and see `cellswarm upgrade status`.",
         );
     }
 

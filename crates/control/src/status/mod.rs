@@ -74,6 +74,7 @@ impl Control {
         status.findings = diagnosis::diagnose_swarm(&status);
         status.findings.extend(zone_findings);
         status.findings.splice(..0, self.get_catalog().diagnose_restore());
+        status.findings.extend(self.diagnose_upgrade().await);
         *cache = Some((
             Instant::now() + Duration::from_millis(status.refresh_interval_ms),
             status.clone(),

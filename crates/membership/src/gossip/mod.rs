@@ -267,6 +267,11 @@ impl Membership {
         self.table.apply_genesis(genesis);
     }
 
+    /// Selects the placement function. Two of them in one swarm would move cells back and forth.
+    pub fn set_cluster_version(&mut self, version: cellswarm_types::version::ClusterVersion) {
+        self.table.set_cluster_version(version);
+    }
+
     /// Returns the target that `cell` has without a rule. See [`Self::select_target`].
     pub fn select_replicas(&self, cell: CellId) -> ReplicaSet {
         self.table.select_replicas(cell)

@@ -88,6 +88,13 @@ impl StoredMember {
     }
 }
 
+impl Snapshot {
+    pub fn into_members(self) -> Vec<Member> {
+        let mut zones = self.zones.into_iter();
+        self.members.into_iter().map(|member| member.into_member(zones.next().flatten())).collect()
+    }
+}
+
 impl Membership {
     /// Persist a new snapshot when this changes. Restarts and short outages do not change it.
     pub fn get_snapshot_version(&self) -> u64 {

@@ -38,6 +38,7 @@ use std::time::Duration;
 use backup_snapshot::SnapshotState;
 use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::version::{ClusterVersion, next};
 use cellswarm_types::{
     BackupNumber, CellId, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite,
     RecordHeader, Section, SwarmTime, UnixTime, Value, Version,
@@ -129,7 +130,7 @@ enum MetadataKey {
 
 /// Decodes an entry of a section that only this module writes.
 fn decode_entry<'a, T: Deserialize<'a>>(entry: &'a [u8]) -> T {
-    decode(entry)
+    decode(next::decode_entry(entry))
         .expect("entries are written or validated by this module, and protected by checksums")
 }
 
@@ -144,6 +145,8 @@ pub(crate) struct NodeView<'a> {
     pub catalog_revision: u64,
     /// The highest backup number of the cells that this node has hosted.
     pub latest_backup: BackupNumber,
+    /// The format of the entries to write.
+    pub cluster_version: ClusterVersion,
     pub max_inbox_bytes: usize,
     /// Every later version is this host's.
     pub adopted_version: Version,
@@ -262,7 +265,10 @@ impl<'a> Transaction<'a> {
         entry: T,
     ) {
         if self.get_metadata::<T>(key) != entry {
-            self.put_encoded(Section::Metadata, &[key as u8], &entry);
+            match next::get_entry_prefix(self.node.cluster_version) {
+                Some(prefix) => self.put_encoded(Section::Metadata, &[key as u8], &(prefix, entry)),
+                None => self.put_encoded(Section::Metadata, &[key as u8], &entry),
+            }
         }
     }
 }

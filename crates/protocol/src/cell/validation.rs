@@ -24,6 +24,7 @@ pub(super) fn decode_untrusted_value(
 
 fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) -> bool {
     use MetadataKey::*;
+    let entry = cellswarm_types::version::next::decode_entry(entry);
     let is_any_of = |keys: &[MetadataKey]| keys.iter().any(|&candidate| key == [candidate as u8]);
     match section {
         Section::State => true,

@@ -582,6 +582,7 @@ impl Host {
             NodeView {
                 catalog_revision: context.node.catalog_revision,
                 latest_backup: context.node.latest_backup,
+                cluster_version: context.environment.get_cluster_version(),
                 max_inbox_bytes: context.settings.max_inbox_bytes,
                 adopted_version: self.adopted_version,
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),

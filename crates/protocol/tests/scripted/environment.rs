@@ -197,6 +197,10 @@ impl Environment for TestEnvironment {
         self.now
     }
 
+    fn get_cluster_version(&self) -> cellswarm_types::version::ClusterVersion {
+        cellswarm_types::version::MIN_CLUSTER_VERSION
+    }
+
     fn get_swarm_time(&self) -> SwarmTime {
         self.now.0 / 1000 + self.swarm_time_offset
     }

@@ -11,6 +11,7 @@ use cellswarm_types::{CellId, Engine, Priority, Timestamp};
 use super::Runtime;
 use crate::context::Context;
 use crate::message::GOSSIP_TAG;
+use crate::versions::Refusal;
 use crate::{Event, StopReason};
 
 const MAX_PENDING_CONNECTIONS: usize = 64;
@@ -105,9 +106,10 @@ impl<E: Engine> Runtime<E> {
             HandshakeError::OwnAddress => return,
             HandshakeError::TimedOut if self.gossip.member_count > 1 => return,
             HandshakeError::PayloadRefused if self.get_stop_reason().is_some() => return,
-            HandshakeError::PayloadRefused => {
-                "the remote node belongs to another swarm; check --join and --data-dir".into()
-            }
+            HandshakeError::PayloadRefused => match self.context.local.refusal {
+                Refusal::VersionNotDurable => return,
+                refusal => refusal.to_string(),
+            },
             error => error.to_string(),
         };
         let failure = format!("handshake with {address} failed: {cause}");

@@ -11,6 +11,7 @@ mod recovery;
 mod rollback_check;
 mod subscriptions;
 mod time;
+mod versions;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -34,6 +35,7 @@ use crate::disk::DiskQueue;
 use crate::handshake::LocalState;
 use crate::health::HealthMonitor;
 use crate::quorum_check::QuorumCheck;
+use crate::versions::{Refusal, VersionState};
 use crate::witness::WitnessTable;
 use crate::{CallId, Event, IncomingCall, PeerCall, Settings, Statistics, StopReason, StoredState};
 use genesis::GenesisState;
@@ -70,7 +72,8 @@ impl<E: Engine> Runtime<E> {
         engine: E,
         seed: [u8; 32],
     ) -> Result<Self, ProfileError> {
-        let StoredState { recovered, genesis, members, observations, evidence, clock } = stored;
+        let StoredState { recovered, genesis, members, observations, evidence, clock, versions } =
+            stored;
         let files = FileSchedule::new(evidence.sequence);
         let absent_peers = evidence.absent_peers.clone();
         let witnesses = WitnessTable::new(observations.peers, evidence);
@@ -112,6 +115,8 @@ impl<E: Engine> Runtime<E> {
                 // A new replica ID has no votes to forget.
                 is_disk_verified: recovered.origin != Origin::Existing,
                 stop_reason: None,
+                versions: VersionState::new(versions),
+                refusal: Refusal::OtherSwarm,
             },
             engine,
             transport: Transport::new(recovered.replica, key, rng.random()),
@@ -142,6 +147,7 @@ impl<E: Engine> Runtime<E> {
         };
         runtime.genesis.damaged_cells = recovered.damaged_cells;
         runtime.context.publish_watermark();
+        runtime.apply_written_versions();
         if let Some(genesis) = genesis {
             runtime.start_protocol(genesis.into());
         }
@@ -258,6 +264,7 @@ impl<E: Engine> Runtime<E> {
     /// Runs the timers that are due, and sends the proposals of the batch.
     pub fn finish_batch(&mut self) {
         self.context.transport.handle_timeout(self.context.local.now);
+        self.advance_versions();
         let evidence_time = self.advance_rollback_check();
         self.create_directory_cells();
         let protocol_time =

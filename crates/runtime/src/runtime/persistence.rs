@@ -90,6 +90,7 @@ impl<E: Engine> Runtime<E> {
             (StateFile::Genesis, Ok(())) => self.handle_genesis_written(),
             (StateFile::Observations, Ok(())) => self.context.local.clock.finish_write(),
             (StateFile::Members, Ok(())) => {}
+            (StateFile::Versions, Ok(())) => self.apply_written_versions(),
             (StateFile::FirstEvidence | StateFile::SecondEvidence, Ok(())) => {
                 self.files.evidence_sequence += 1;
             }
@@ -157,6 +158,11 @@ impl<E: Engine> Runtime<E> {
     fn encode_file(&mut self, file: StateFile) -> Option<Vec<u8>> {
         Some(match file {
             StateFile::Genesis => codec::encode(self.genesis.record.as_ref()?),
+            StateFile::Versions => {
+                let versions = &mut self.context.local.versions;
+                versions.written = versions.requested;
+                codec::encode(&versions.written)
+            }
             StateFile::Members => codec::encode(&self.context.membership.create_snapshot()),
             StateFile::Observations => {
                 self.remove_former_peers();

@@ -37,7 +37,8 @@ impl<E: Engine> Runtime<E> {
         }
         let catalog_version = self.context.membership.get_catalog_version();
         for message in packet {
-            if let Err(error) = self.dispatch_message(peer, peer_swarm_id.is_some(), &message) {
+            let message = cellswarm_types::version::next::decode_message(&message);
+            if let Err(error) = self.dispatch_message(peer, peer_swarm_id.is_some(), message) {
                 tracing::debug!(%peer, %error, "dropped a message");
             }
         }

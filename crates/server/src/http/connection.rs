@@ -124,11 +124,9 @@ pub(super) fn create_connection_limit_error(state: &ServerState) -> ApiError {
 fn check_admission(admission: Admission, path: &str, state: &ServerState) -> ApiResult<()> {
     match admission {
         Admission::OverLimit => Err(create_connection_limit_error(state)),
-        Admission::Unencrypted if !CLEAR_TEXT_PATHS.contains(&path) => Err(ApiError::new(
-            ErrorCode::Forbidden,
-            "plain HTTP is accepted only on loopback; use https:// on this port with the certificate \
-             from `cellswarm key export-ca`, or start the node with --allow-plain-http",
-        )),
+        Admission::Unencrypted if !CLEAR_TEXT_PATHS.contains(&path) => {
+            Err(create_plain_http_error())
+        }
         _ => Ok(()),
     }
 }
@@ -140,4 +138,12 @@ fn must_close_connection(admission: Admission, status: StatusCode) -> bool {
         StatusCode::TOO_MANY_REQUESTS if is_memory_exhausted() => true,
         _ => admission != Admission::Accepted,
     }
+}
+
+pub fn create_plain_http_error() -> ApiError {
+    ApiError::new(
+        ErrorCode::Forbidden,
+        "plain HTTP is accepted only on loopback; use https:// on this port with the certificate \
+         from `cellswarm key export-ca`, or start the node with --allow-plain-http",
+    )
 }

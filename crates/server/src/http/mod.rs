@@ -8,7 +8,7 @@ mod extractors;
 mod response_budget;
 
 pub use body::{JsonBody, LimitedBody};
-pub use connection::serve_http;
+pub use connection::{create_plain_http_error, serve_http};
 pub use cors::{create_cors_layer, parse_origin};
 pub use error::{ApiError, ApiResult, mark_unknown_outcome, to_status_code};
 pub use extractors::{

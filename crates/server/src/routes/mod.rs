@@ -22,6 +22,7 @@ mod swarm;
 mod time;
 mod timers;
 mod tokens;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -50,6 +51,7 @@ fn merge_routers() -> ApiRouter {
         .merge(pipeline::create_router())
         .merge(placement::create_router())
         .merge(probes::create_router())
+        .merge(upgrade::create_router())
         .merge(status::create_router())
         .merge(swarm::create_router())
         .merge(timers::create_router())

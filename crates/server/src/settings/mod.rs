@@ -101,6 +101,12 @@ pub struct NodeSettings {
     /// What to do if the data directory is a copy [default: stop with an error]
     #[arg(long, env = "CELLSWARM_COPIED_DATA", value_name = "ACTION", ignore_case = true)]
     pub copied_data: Option<CopiedDataAction>,
+    // Starts an upgrade without a token. Off because a board that reboots early could then not return
+    // to its release; turn it on for one start if `cellswarm upgrade start` fails (journal/upgrades.md).
+    /// Convert a data directory of 0.5.0 or earlier without waiting for the upgrade to start
+    #[arg(long, env = "CELLSWARM_CONVERT_DATA", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, value_name = "BOOL")]
+    pub convert_data: bool,
     /// Limit on client connections
     #[arg(long, env = "CELLSWARM_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 2560)]
     #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]

@@ -11,6 +11,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cellswarm_types::version::ClusterVersion;
 use cellswarm_types::{ReplicaId, Timestamp};
 use rand::RngExt;
 
@@ -21,7 +22,7 @@ use crate::peer::UnconfirmedSession;
 use crate::scheduler::Timer;
 use crate::session::Session;
 use crate::wire::{HandshakeId, Hello, SessionOffer, SetupHeader};
-use crate::{HandshakeError, MAX_HANDSHAKE_PAYLOAD_BYTES, SwarmKey, WIRE_VERSION};
+use crate::{HandshakeError, MAX_HANDSHAKE_PAYLOAD_BYTES, SwarmKey};
 
 const MIN_RETRANSMIT_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRANSMIT_INTERVAL: Duration = Duration::from_millis(250);
@@ -107,9 +108,9 @@ impl Transport {
             });
         }
         let key = self.keys[key_index].clone();
-        let mut noise = NoiseHandshake::new(Role::Initiator, &key, &mut self.rng);
-        let packet =
-            noise.write_hello(SetupHeader::Initiation { version: WIRE_VERSION, id }, &hello);
+        let version = self.cluster_version;
+        let mut noise = NoiseHandshake::new(Role::Initiator, version, &key, &mut self.rng);
+        let packet = noise.write_hello(SetupHeader::Initiation { version, id }, &hello);
         let initiator =
             Initiator { noise, key, hello, packet, address, started_at: now, retransmit_at: now };
         self.initiators.insert(id, Box::new(initiator));
@@ -173,15 +174,15 @@ impl Transport {
         &mut self,
         now: Timestamp,
         source: SocketAddr,
-        id: HandshakeId,
+        (version, id): (ClusterVersion, HandshakeId),
         message: &[u8],
         policy: &mut impl HandshakePolicy,
     ) {
         let Some((remote, mut noise)) = self.keys.iter().find_map(|key| {
-            let mut noise = NoiseHandshake::new(Role::Responder, key, &mut self.rng);
+            let mut noise = NoiseHandshake::new(Role::Responder, version, key, &mut self.rng);
             Some((noise.read_hello(message)?, noise))
         }) else {
-            return self.refuse_initiation(now, source, id, HandshakeError::WrongKey);
+            return self.refuse_initiation(now, source, (version, id), HandshakeError::WrongKey);
         };
         if let Some(response) = self.find_sent_response(remote.sender, id, message) {
             return self.queue_setup_packet(source, response);
@@ -244,15 +245,15 @@ impl Transport {
         &mut self,
         now: Timestamp,
         source: SocketAddr,
-        id: HandshakeId,
+        (version, id): (ClusterVersion, HandshakeId),
         error: HandshakeError,
     ) {
-        self.queue_error_reply(now, source, SetupHeader::Refusal { version: WIRE_VERSION, id });
+        self.queue_error_reply(now, source, SetupHeader::Refusal { version, id });
         self.report_failure(None, source, error);
     }
 
     pub(super) fn handle_refusal(&mut self, now: Timestamp, id: HandshakeId, remote_version: u16) {
-        if remote_version != WIRE_VERSION {
+        if self.initiators.get(&id).is_some_and(|own| own.noise.version != remote_version) {
             let error = HandshakeError::IncompatibleVersion { remote_version };
             return self.fail_handshake(now, id, error);
         }

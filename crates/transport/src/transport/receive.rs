@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cellswarm_types::version::is_version_supported;
 use cellswarm_types::{ReplicaId, Timestamp};
 
 use super::{HandshakePolicy, Transport};
@@ -11,7 +12,7 @@ use crate::session::{DecryptError, Plaintext};
 use crate::wire::{
     DataHeader, Datagram, Frame, SessionIndex, SetupHeader, decode_datagram, decode_frame,
 };
-use crate::{HandshakeError, MAX_DATAGRAM_BYTES, WIRE_VERSION};
+use crate::{HandshakeError, MAX_DATAGRAM_BYTES};
 
 /// Replies to unauthenticated packets are limited to one per interval, after an initial burst.
 const ERROR_REPLY_INTERVAL: Duration = Duration::from_micros(500);
@@ -84,12 +85,12 @@ impl Transport {
         policy: &mut impl HandshakePolicy,
     ) {
         match header {
-            SetupHeader::Initiation { version: WIRE_VERSION, id } => {
-                self.handle_initiation(now, source, id, message, policy);
+            SetupHeader::Initiation { version, id } if is_version_supported(version) => {
+                self.handle_initiation(now, source, (version, id), message, policy);
             }
             SetupHeader::Initiation { version: remote_version, id } => {
                 let error = HandshakeError::IncompatibleVersion { remote_version };
-                self.refuse_initiation(now, source, id, error);
+                self.refuse_initiation(now, source, (self.cluster_version, id), error);
             }
             SetupHeader::Response { id } => {
                 self.handle_response(now, id, message, policy);

@@ -3,8 +3,9 @@
 use cellswarm_transport::wire::{Datagram, SetupHeader, decode_datagram};
 use cellswarm_transport::{
     Event, HandshakeError, HandshakePolicy, MAX_DATAGRAM_BYTES, MAX_HANDSHAKE_PAYLOAD_BYTES,
-    SwarmKey, Transport, WIRE_VERSION,
+    SwarmKey, Transport,
 };
+use cellswarm_types::version::MIN_CLUSTER_VERSION;
 
 use crate::network::*;
 
@@ -114,7 +115,7 @@ fn reports_an_incompatible_version_in_both_roles() {
     else {
         panic!("the first packet is not an initiation");
     };
-    let version = WIRE_VERSION + 1;
+    let version = MIN_CLUSTER_VERSION + 1;
     for header in [SetupHeader::Refusal { version, id }, SetupHeader::Initiation { version, id }] {
         let bytes = header.encode();
         network.deliver_packet(Packet { source: get_address(1), destination: 0, bytes });
@@ -122,7 +123,7 @@ fn reports_an_incompatible_version_in_both_roles() {
     network.run_for(SECOND);
     let expected_error = HandshakeError::IncompatibleVersion { remote_version: version };
     assert_eq!(list_errors(&network.nodes[0]), [expected_error; 2]);
-    let expected_reply = SetupHeader::Refusal { version: WIRE_VERSION, id }.encode();
+    let expected_reply = SetupHeader::Refusal { version: MIN_CLUSTER_VERSION, id }.encode();
     assert_eq!(network.captured_packets[1].bytes, expected_reply);
 }
 

@@ -5,6 +5,9 @@
 //! The operator's command runs for a batch only directly after every affected cell has confirmed a
 //! current majority without that batch.
 
+mod order;
+mod together;
+
 use std::iter::zip;
 use std::net::SocketAddr;
 use std::process::Stdio;
@@ -12,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellswarm_api::{MemberActivity, MemberInfo, MemberMode};
+use cellswarm_client::ClientConfig;
 use futures_util::future::{join_all, try_join_all};
 use hex::FromHex;
 use serde::Serialize;
@@ -19,12 +23,14 @@ use tokio::process::Command;
 use tokio::time::{Instant, timeout};
 
 use crate::maintenance::{MaintenanceArguments, MaintenanceClient, find_member, list_names};
+use crate::member_probe::list_waiting_names;
 use crate::output::OutputArguments;
 
 /// A batch that still blocks cells after this long is split. Hand-overs block them only briefly.
 const SPLIT_DELAY: Duration = Duration::from_secs(3);
 /// The longest time between the check of a batch's majorities and its commands.
 const MAX_CHECK_AGE: Duration = Duration::from_secs(3);
+const WAITING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const VERSIONS_WITHOUT_HASH: [&str; 4] = ["0.1.", "0.2.", "0.3.", "0.4."];
 
 #[derive(clap::Args)]
@@ -36,6 +42,10 @@ pub struct Arguments {
     /// Restart only these nodes
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     nodes: Vec<String>,
+    /// Restart all nodes at once, which stops the site. An upgrade from 0.5.0 or earlier needs this,
+    /// and converts the disks once the nodes have returned
+    #[arg(long, conflicts_with = "nodes")]
+    together: bool,
     /// Skip nodes that run this release, and stop if a node returns with another
     #[arg(long, value_name = "VERSION")]
     expect_version: Option<String>,
@@ -55,47 +65,49 @@ struct Report {
     skipped: Vec<String>,
 }
 
+enum Inspection {
+    Restart { uptime: Duration },
+    Skip { reason: String },
+}
+
 struct Reboot {
     arguments: Arguments,
     swarm: MaintenanceClient,
+    config: ClientConfig,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the reboot stopped, because {0} has a new release with another wire version, and waits with its \
+     disk unchanged. This upgrade needs `cellswarm reboot --together`. To serve without it, install the \
+     previous release on the waiting nodes again"
+)]
+struct IncompatibleRelease(String);
+
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let reboot = Reboot { swarm: arguments.maintenance.create_client()?, arguments };
-    let mut report = Report::default();
-    let members = reboot.select_members(&mut report).await?;
-    // The next batch is the last element.
-    let mut pending: Vec<_> =
-        members.chunk_by(|left, right| left.power == right.power).rev().collect();
-    while let Some(&batch) = pending.last() {
-        let remaining_names = list_names(&pending.concat()).join(",");
-        pending.pop();
-        if batch.len() > 1 && reboot.wait_for_majorities(batch, SPLIT_DELAY).await.is_err() {
-            let (first_half, second_half) = batch.split_at(batch.len() / 2);
-            pending.extend([second_half, first_half]);
-            continue;
-        }
-        eprintln!("Restarting {}", list_names(batch).join(", "));
-        let result = reboot.restart_batch(batch).await;
-        if result.is_err() {
-            join_all(
-                batch.iter().map(|member| reboot.swarm.set_mode(&member.name, MemberMode::Active)),
-            )
-            .await;
-        }
-        result.with_context(|| {
-            format!("the reboot stopped (resume it with --nodes {remaining_names})")
-        })?;
-        report.batches.push(list_names(batch));
-    }
+    let (swarm, config) =
+        (arguments.maintenance.create_client()?, arguments.maintenance.resolve_config()?);
+    let reboot = Reboot { swarm, config, arguments };
+    let report = match reboot.arguments.together {
+        true => reboot.restart_together().await?,
+        false => reboot.restart_in_batches().await?,
+    };
     reboot.arguments.output.print_result(&report, |Report { batches, skipped }| {
         format!(
             "Restarted {} nodes in {} batches, and skipped {}",
-            members.len(),
+            batches.concat().len(),
             batches.len(),
             skipped.len()
         )
     })
+}
+
+/// The advice for an [`IncompatibleRelease`] replaces that to resume.
+fn add_advice(error: anyhow::Error, remaining_names: &str) -> anyhow::Error {
+    if error.is::<IncompatibleRelease>() {
+        return error;
+    }
+    error.context(format!("the reboot stopped (resume it with --nodes {remaining_names})"))
 }
 
 fn parse_hash(text: &str) -> Result<String> {
@@ -108,32 +120,86 @@ fn has_restarted(previous: &MemberActivity, current: &MemberActivity) -> bool {
 }
 
 impl Reboot {
-    /// Returns the members to restart, in order of power domain and rack.
+    async fn restart_in_batches(&self) -> Result<Report> {
+        let mut report = Report::default();
+        let members = self.select_members(&mut report).await?;
+        // The next batch is the last element.
+        let mut pending: Vec<_> =
+            members.chunk_by(|left, right| left.power == right.power).rev().collect();
+        while let Some(&batch) = pending.last() {
+            let remaining_names = list_names(&pending.concat()).join(",");
+            pending.pop();
+            if batch.len() > 1 && self.wait_for_majorities(batch, SPLIT_DELAY).await.is_err() {
+                let (first_half, second_half) = batch.split_at(batch.len() / 2);
+                pending.extend([second_half, first_half]);
+                continue;
+            }
+            eprintln!("Restarting {}", list_names(batch).join(", "));
+            if let Err(error) = self.restart_batch(batch).await {
+                let activate = |name| self.swarm.set_mode(name, MemberMode::Active);
+                join_all(batch.iter().map(|member| activate(&member.name))).await;
+                return Err(add_advice(error, &remaining_names));
+            }
+            report.batches.push(list_names(batch));
+        }
+        Ok(report)
+    }
+
+    /// Returns the members to restart, in that order.
     async fn select_members(&self, report: &mut Report) -> Result<Vec<MemberInfo>> {
-        let Arguments { nodes, expect_version, expect_sha256, .. } = &self.arguments;
+        let nodes = &self.arguments.nodes;
         let mut members = self.swarm.client.list_members().await?.members;
         nodes.iter().try_for_each(|name| find_member(&members, name).map(drop))?;
+        let down: Vec<_> = members.iter().filter(|member| member.status == "down").collect();
+        self.check_none_waiting(&down).await?;
         members.retain(|member| nodes.is_empty() || nodes.contains(&member.name));
-        members.sort_by_key(|member| (member.power.clone(), member.rack.clone()));
-        for MemberInfo { name, status, .. } in &members {
-            if !matches!(status.as_str(), "alive" | "draining") {
-                eprintln!("Skipping {name}, which is {status}");
-                report.skipped.push(name.clone());
-            } else if (expect_version.is_some() || !expect_sha256.is_empty())
-                && self.find_build_mismatch(name).await?.is_none()
-            {
-                match expect_version {
-                    Some(version) if expect_sha256.is_empty() => eprintln!(
-                        "Skipping {name}, which runs version {version}; use --expect-sha256 to \
-                         install another build of that version"
-                    ),
-                    _ => eprintln!("Skipping {name}, which runs the expected executable"),
+        let inspections = members
+            .iter()
+            .map(|member| self.swarm.wait_until(async || self.inspect_member(member).await));
+        let mut selected = Vec::new();
+        for (member, inspection) in zip(&members, try_join_all(inspections).await?) {
+            match inspection {
+                Inspection::Restart { uptime } => selected.push((member.clone(), uptime)),
+                Inspection::Skip { reason } => {
+                    eprintln!("Skipping {}, which {reason}", member.name);
+                    report.skipped.push(member.name.clone());
                 }
-                report.skipped.push(name.clone());
             }
         }
-        members.retain(|member| !report.skipped.contains(&member.name));
-        Ok(members)
+        Ok(order::order_members(&selected))
+    }
+
+    async fn inspect_member(&self, member: &MemberInfo) -> Result<Inspection> {
+        let skip_if_absent = |MemberInfo { status, .. }: &MemberInfo| {
+            let is_present = matches!(status.as_str(), "alive" | "draining");
+            (!is_present).then(|| Inspection::Skip { reason: format!("is {status}") })
+        };
+        if let Some(skip) = skip_if_absent(member) {
+            return Ok(skip);
+        }
+        let activity = match self.swarm.get_activity(&member.name).await {
+            Ok(activity) => activity,
+            // Gossip may not have reported its failure when the members were listed.
+            Err(error) => {
+                let members = self.swarm.client.list_members().await?.members;
+                return skip_if_absent(&find_member(&members, &member.name)?).ok_or(error);
+            }
+        };
+        if !self.has_expectation() || self.compare_build(&activity)?.is_some() {
+            return Ok(Inspection::Restart { uptime: Duration::from_millis(activity.uptime_ms) });
+        }
+        let reason = match &self.arguments.expect_version {
+            Some(version) if self.arguments.expect_sha256.is_empty() => format!(
+                "runs version {version}; use --expect-sha256 to install another build of that version"
+            ),
+            _ => "runs the expected executable".into(),
+        };
+        Ok(Inspection::Skip { reason })
+    }
+
+    async fn check_none_waiting(&self, members: &[&MemberInfo]) -> Result<(), IncompatibleRelease> {
+        let names = list_waiting_names(&self.config, members).await;
+        if names.is_empty() { Ok(()) } else { Err(IncompatibleRelease(names.join(", "))) }
     }
 
     async fn restart_batch(&self, batch: &[MemberInfo]) -> Result<()> {
@@ -204,7 +270,21 @@ impl Reboot {
             ensure!(has_restarted(previous, &activity), "{name} has not restarted");
             Ok(())
         };
-        self.swarm.wait_until(check_restart).await?;
+        let detect_waiting = async {
+            loop {
+                tokio::time::sleep(WAITING_CHECK_INTERVAL).await;
+                if let Err(error) = self.check_none_waiting(&[member]).await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            result = self.swarm.wait_until(check_restart) => result.context(
+                "if its log reports another wire version or a storage format, the swarm's cluster \
+                 version excludes its release",
+            )?,
+            error = detect_waiting => return Err(error.into()),
+        }
         match self.find_build_mismatch(name).await? {
             Some(mismatch) => bail!("{name} runs {mismatch}"),
             None => Ok(()),
@@ -213,28 +293,34 @@ impl Reboot {
 
     /// Describes what node `name` runs, unless that satisfies --expect-version and --expect-sha256.
     async fn find_build_mismatch(&self, name: &str) -> Result<Option<String>> {
+        self.swarm
+            .wait_until(async || self.compare_build(&self.swarm.get_activity(name).await?))
+            .await
+    }
+
+    fn has_expectation(&self) -> bool {
+        self.arguments.expect_version.is_some() || !self.arguments.expect_sha256.is_empty()
+    }
+
+    /// Fails while the node is computing its SHA-256.
+    fn compare_build(&self, activity: &MemberActivity) -> Result<Option<String>> {
         let Arguments { expect_version, expect_sha256, .. } = &self.arguments;
-        let compare_build = async || {
-            let MemberActivity { software_version, executable_hash, .. } =
-                self.swarm.get_activity(name).await?;
-            if let Some(expected) = expect_version
-                && software_version != *expected
-            {
-                return Ok(Some(format!("version {software_version}, not {expected}")));
-            }
-            if expect_sha256.is_empty() {
-                return Ok(None);
-            }
-            if VERSIONS_WITHOUT_HASH.iter().any(|prefix| software_version.starts_with(prefix)) {
-                return Ok(Some(format!("version {software_version}, which reports no SHA-256")));
-            }
-            let hash = executable_hash.with_context(|| {
-                format!("{name} has not reported the SHA-256 of its executable")
-            })?;
-            Ok((!expect_sha256.contains(&hash))
-                .then(|| format!("an executable with the unexpected SHA-256 {hash}")))
-        };
-        self.swarm.wait_until(compare_build).await
+        let MemberActivity { software_version, executable_hash, .. } = activity;
+        if let Some(expected) = expect_version
+            && software_version != expected
+        {
+            return Ok(Some(format!("version {software_version}, not {expected}")));
+        }
+        if expect_sha256.is_empty() {
+            return Ok(None);
+        }
+        if VERSIONS_WITHOUT_HASH.iter().any(|prefix| software_version.starts_with(prefix)) {
+            return Ok(Some(format!("version {software_version}, which reports no SHA-256")));
+        }
+        let hash = executable_hash.as_ref();
+        let hash = hash.context("the node has not reported the SHA-256 of its executable")?;
+        Ok((!expect_sha256.contains(hash))
+            .then(|| format!("an executable with the unexpected SHA-256 {hash}")))
     }
 
     async fn run_command(&self, MemberInfo { name, address, .. }: &MemberInfo) -> Result<()> {

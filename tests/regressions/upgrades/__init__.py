@@ -1,0 +1,1 @@
+"""The boards and the load of the upgrade tests."""
