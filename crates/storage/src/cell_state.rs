@@ -19,7 +19,15 @@ pub(crate) enum CellState {
     /// The cell has no record, or has a tombstone.
     Absent,
     Intact(Box<RecordHeader>, Value),
-    Damaged(Box<LastValidValue>),
+    Damaged(Box<LastValidValue>, DamageCause),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DamageCause {
+    /// An entry failed its own checksum, or a base records earlier damage.
+    LostOperations,
+    /// All operations up to the failed one are intact, so the disk is not the cause.
+    Divergence,
 }
 
 #[derive(Clone)]
@@ -70,9 +78,7 @@ impl CellState {
                 report_progress();
             }
         }
-        state
-            .verify_checksum()
-            .unwrap_or_else(|| Self::Damaged(find_last_valid_value(operations, report_progress)))
+        state.verify_checksum().unwrap_or_else(|| examine_damage(operations, report_progress))
     }
 
     /// Returns the one operation that stores this state, unless the cell is absent.
@@ -83,7 +89,7 @@ impl CellState {
             Self::Intact(header, value) => {
                 Operation::Replace { header, value: &value.encode() }.encode(&mut output)
             }
-            Self::Damaged(last_valid) => {
+            Self::Damaged(last_valid, _) => {
                 Operation::Damaged { id: last_valid.id, value: &last_valid.value.encode() }
                     .encode(&mut output)
             }
@@ -99,17 +105,15 @@ impl CellState {
         match self {
             Self::Absent => Err(Box::default()),
             Self::Intact(_, value) => Ok(value),
-            Self::Damaged(last_valid) => Err(last_valid),
+            Self::Damaged(last_valid, _) => Err(last_valid),
         }
     }
 }
 
-fn find_last_valid_value(
-    operations: &[u8],
-    report_progress: &mut dyn FnMut(),
-) -> Box<LastValidValue> {
+/// Finds the last value that passes its checksum, and the reason why the next one does not.
+fn examine_damage(operations: &[u8], report_progress: &mut dyn FnMut()) -> CellState {
     let (mut state, mut last_valid) = (PartialState::Absent, Box::<LastValidValue>::default());
-    let mut name = None;
+    let (mut name, mut cause) = (None, DamageCause::LostOperations);
     for operation in decode_operations(operations) {
         match &operation {
             Operation::Replace { header, .. } => name = Some(header.name.clone()),
@@ -123,17 +127,20 @@ fn find_last_valid_value(
             }
             _ => {}
         }
+        let is_lost = matches!(state, PartialState::Damaged)
+            || matches!(operation, Operation::Gap | Operation::Damaged { .. });
         state.apply_operation(operation);
         match state.clone().verify_checksum() {
             Some(CellState::Intact(header, value)) => {
                 *last_valid = LastValidValue { id: header.accepted, value }
             }
             Some(_) => {}
-            None => state = PartialState::Damaged,
+            None if is_lost => state = PartialState::Damaged,
+            None => (state, cause) = (PartialState::Damaged, DamageCause::Divergence),
         }
         report_progress();
     }
     let (cell, version) = (name.as_ref().map(|name| name.as_str()), last_valid.id.version);
     tracing::error!(cell, version, "the stored value differs from its host's, and needs repair");
-    last_valid
+    CellState::Damaged(last_valid, cause)
 }

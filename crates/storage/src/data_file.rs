@@ -90,6 +90,34 @@ pub(crate) fn find_chunk_operations(chunk: &[u8], cell: CellId) -> &[u8] {
     found.filter(|&(other, _)| other == cell).map_or(&[], |(_, operations)| operations)
 }
 
+/// A chunk's payload, for the search of many cells. Each step of a scan is a cache miss.
+pub(crate) struct IndexedChunk {
+    payload: Vec<u8>,
+    /// Every [`Self::INDEX_INTERVAL`]th cell, with its offset.
+    starts: Box<[(CellId, usize)]>,
+}
+
+impl IndexedChunk {
+    const INDEX_INTERVAL: usize = 6;
+
+    pub fn new(payload: Vec<u8>) -> Self {
+        let mut input = &payload[..];
+        let starts = std::iter::from_fn(|| {
+            let offset = payload.len() - input.len();
+            let cell = decode_cell(&mut input).ok()?;
+            decode_bytes(&mut input).ok().map(|_| (cell, offset))
+        });
+        Self { starts: starts.step_by(Self::INDEX_INTERVAL).collect(), payload }
+    }
+
+    pub fn find_operations(&self, cell: CellId) -> &[u8] {
+        let earlier = &self.starts[..self.starts.partition_point(|&(start, _)| start <= cell)];
+        earlier
+            .last()
+            .map_or(&[], |&(_, offset)| find_chunk_operations(&self.payload[offset..], cell))
+    }
+}
+
 /// Returns the pages and the encoded value of `base`, the payload at `extent`, unless the value is too
 /// small for paging.
 pub(crate) fn locate_pages(extent: Extent, base: &[u8]) -> Option<(StoredBase, &[u8])> {

@@ -69,6 +69,11 @@ impl StoreOptions {
         self.log_bytes / 8 * 5
     }
 
+    /// Returns the length of chunks that a fold holds in memory.
+    pub(crate) fn get_fold_bytes(&self) -> u64 {
+        self.log_bytes / 8 * 3
+    }
+
     pub(crate) fn get_chunk_cache_bytes(&self) -> u64 {
         self.log_bytes
     }

@@ -9,14 +9,15 @@ use cellswarm_types::{CellId, PageRead, Value};
 
 use crate::StorageResult;
 use crate::cell_state::CellState;
-use crate::data_file::{Extent, StoredFile, find_chunk_operations, locate_pages};
+use crate::data_file::{Extent, IndexedChunk, StoredFile, locate_pages};
 use crate::memtable::Memtable;
 use crate::operation::Operation;
 use crate::partition::PartitionId;
 use crate::shared::{FoldPriority, Shared};
 
-/// A partition with fewer recent loads does not get an early fold.
-const MIN_BUSY_LOAD_COUNT: u32 = 4;
+/// A partition gets an early fold only after this many recent loads per cell. A takeover loads each
+/// cell once, and would only be slowed by the fold.
+const MIN_BUSY_LOADS_PER_CELL: u32 = 2;
 
 struct StoredParts {
     partition: PartitionId,
@@ -69,7 +70,7 @@ impl Chain {
 
 #[derive(Default)]
 struct CachedPartition {
-    chunks: BTreeMap<Extent, Vec<u8>>,
+    chunks: BTreeMap<Extent, IndexedChunk>,
     byte_count: u64,
     /// The reader's `load_count` at the last use.
     last_use: u64,
@@ -94,7 +95,7 @@ impl Reader {
         report_progress: &mut dyn FnMut(),
     ) -> StorageResult<CellState> {
         let Some(stored) = &chain.stored else {
-            return Ok(CellState::from_operations(&chain.logged_operations, report_progress));
+            return Ok(shared.compute_state(&chain.logged_operations, report_progress));
         };
         let (file, extent) = &stored.base;
         let mut operations = file.read_entry(*extent)?.unwrap_or_else(encode_gap);
@@ -103,17 +104,17 @@ impl Reader {
             self.read_chunks(shared, chain.cell, stored, &mut operations, report_progress)?;
         }
         operations.extend_from_slice(&chain.logged_operations);
-        let mut state = CellState::from_operations(&operations, report_progress);
+        let mut state = shared.compute_state(&operations, report_progress);
         if let CellState::Intact(header, value) = &mut state
             && let Some((base, encoded)) = locate_pages(*extent, &operations[..base_bytes])
         {
             let base_value = match operations.len() == base_bytes {
                 true => value.clone(),
-                false => Value::decode(encoded).expect("from_operations has decoded the base"),
+                false => Value::decode(encoded).expect("compute_state has decoded the base"),
             };
             value.attach_base(&base, &base_value, header.accepted.version);
         }
-        if let CellState::Damaged(_) = state {
+        if let CellState::Damaged(..) = state {
             // The fold records the damage, so that the next start knows of it.
             let mut shared_state = shared.lock_state();
             if !shared_state.catalog.damaged_cells.contains(&chain.cell) {
@@ -135,18 +136,19 @@ impl Reader {
         let cached = self.partitions.entry(stored.partition).or_default();
         cached.last_use = self.load_count;
         cached.load_count = cached.load_count.saturating_add(1);
+        self.make_room(shared, stored.partition, 0);
         let mut has_missed = false;
         for (file, extent) in &stored.chunks {
             if let Some(chunk) = self.partitions[&stored.partition].chunks.get(extent) {
-                operations.extend_from_slice(find_chunk_operations(chunk, cell));
+                operations.extend_from_slice(chunk.find_operations(cell));
                 continue;
             }
             if !std::mem::replace(&mut has_missed, true) {
                 self.relieve_cache(shared, stored.partition);
             }
-            match file.read_entry(*extent)? {
+            match file.read_entry(*extent)?.map(IndexedChunk::new) {
                 Some(chunk) => {
-                    operations.extend_from_slice(find_chunk_operations(&chunk, cell));
+                    operations.extend_from_slice(chunk.find_operations(cell));
                     self.insert_chunk(shared, stored.partition, *extent, chunk);
                 }
                 None if is_mutation_active("ignore_lost_chunk") => {}
@@ -157,18 +159,31 @@ impl Reader {
         Ok(())
     }
 
-    /// Evicts the least recently used other partitions until `chunk` fits.
-    fn insert_chunk(&mut self, shared: &Shared, id: PartitionId, extent: Extent, chunk: Vec<u8>) {
-        let byte_count = u64::from(extent.length);
+    /// Evicts the least recently used partitions except `id`. Returns true once `byte_count` more fit.
+    fn make_room(&mut self, shared: &Shared, id: PartitionId, byte_count: u64) -> bool {
         let cache_bytes = shared.reduce_memory_limit(shared.options.get_chunk_cache_bytes());
         while self.cached_bytes + byte_count > cache_bytes {
             let others = self.partitions.iter_mut();
             let others = others.filter(|(other, cached)| **other != id && cached.byte_count > 0);
             let Some((_, oldest)) = others.min_by_key(|(_, cached)| cached.last_use) else {
-                return;
+                return false;
             };
             oldest.chunks.clear();
             self.cached_bytes -= std::mem::take(&mut oldest.byte_count);
+        }
+        true
+    }
+
+    fn insert_chunk(
+        &mut self,
+        shared: &Shared,
+        id: PartitionId,
+        extent: Extent,
+        chunk: IndexedChunk,
+    ) {
+        let byte_count = u64::from(extent.length);
+        if !self.make_room(shared, id, byte_count) {
+            return;
         }
         let cached = self.partitions.get_mut(&id).expect("read_chunks has added the partition");
         cached.chunks.insert(extent, chunk);
@@ -182,11 +197,11 @@ impl Reader {
         let mut state = shared.lock_state();
         let partitions = &state.catalog.partitions;
         self.retain_partitions(|id, _| id == current || partitions.contains_key(&id));
-        let busy =
-            self.partitions.iter().filter(|(_, cached)| cached.load_count >= MIN_BUSY_LOAD_COUNT);
-        let mut sizes = Vec::from_iter(
-            busy.filter_map(|(id, _)| Some((partitions.get(id)?.count_chunk_bytes(), *id))),
-        );
+        let mut sizes = Vec::from_iter(self.partitions.iter().filter_map(|(id, cached)| {
+            let partition = partitions.get(id)?;
+            (cached.load_count >= MIN_BUSY_LOADS_PER_CELL * partition.cell_count)
+                .then(|| (partition.count_chunk_bytes(), *id))
+        }));
         sizes.sort_unstable();
         let mut busy_bytes: u64 = sizes.iter().map(|(byte_count, _)| byte_count).sum();
         let cache_bytes = shared.options.get_chunk_cache_bytes();

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use cellswarm_types::{CellId, ReplicaId};
 
 use crate::catalog::Catalog;
+use crate::cell_state::{CellState, DamageCause};
 use crate::data_file::StoredFile;
 use crate::directory::Directory;
 use crate::file_name::get_corruption_marker_name;
@@ -80,6 +81,15 @@ impl Shared {
     pub fn reduce_memory_limit(&self, limit_bytes: u64) -> u64 {
         let is_exhausted = self.is_memory_exhausted.load(Ordering::Relaxed);
         if is_exhausted { limit_bytes / EXHAUSTION_DIVISOR } else { limit_bytes }
+    }
+
+    /// Performs [`CellState::from_operations`], and counts a divergence.
+    pub fn compute_state(&self, operations: &[u8], report_progress: &mut dyn FnMut()) -> CellState {
+        let state = CellState::from_operations(operations, report_progress);
+        if let CellState::Damaged(_, DamageCause::Divergence) = state {
+            self.directory.lock_statistics().divergence_count += 1;
+        }
+        state
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, SharedState> {

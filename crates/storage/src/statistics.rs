@@ -24,6 +24,8 @@ pub struct StorageStatistics {
     pub read_bytes: u64,
     pub scrubbed_bytes: u64,
     pub failure_count: u64,
+    /// How often a delta from an intact entry failed to apply, or failed its value checksum.
+    pub divergence_count: u64,
     /// The time spent writing and syncing commits. Only a [`crate::Driver`] measures durations.
     pub total_commit_duration: Duration,
     pub max_commit_duration: Duration,

@@ -136,6 +136,7 @@ impl DiskDriver {
             };
             loads.push((now + random.draw_duration(self.max_latency / 2), Input::Storage(event)));
         }
+        self.assert_no_divergence();
         if self.store.get_unsynced_bytes() > 0
             || !self.file_writes.is_empty()
             || self.store.needs_maintenance()
@@ -181,7 +182,14 @@ impl DiskDriver {
         Ok(())
     }
 
+    /// Damage to a file can only lose operations, so this holds on a damaged disk too.
+    fn assert_no_divergence(&self) {
+        let divergence_count = self.store.get_statistics().divergence_count;
+        assert_eq!(divergence_count, 0, "divergence: intact deltas fail their value checksum");
+    }
+
     fn report_events(&self, events: Vec<StorageEvent>, inputs: &mut Vec<Input>) {
+        self.assert_no_divergence();
         for event in events {
             if let StorageEvent::ValueDamaged { cell } = event {
                 assert!(self.may_have_damaged_values, "divergence: {cell} fails its checksum");

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::Context;
 use super::pacer::{MaintenancePacer, compute_urgency};
+use crate::lock_mutex;
 use crate::log_writer::FULL_PPM;
 use crate::maintenance::Maintenance;
 
@@ -31,7 +32,8 @@ pub(super) fn run_maintenance(context: &Context, mut maintenance: Maintenance) {
                 let log_fill =
                     context.log_fill_ppm.load(Ordering::Relaxed) as f64 / FULL_PPM as f64;
                 let is_closed = context.is_log_closed.load(Ordering::Acquire);
-                if is_closed { 1.0 } else { compute_urgency(log_fill, has_urgent_fold) }
+                let load_count = *lock_mutex(&context.pending_load_count);
+                if is_closed { 1.0 } else { compute_urgency(log_fill, has_urgent_fold, load_count) }
             };
             let events = maintenance.run_step(&mut || pacer.pause_if_due(get_urgency));
             for event in context.signal_failure(events).unwrap_or_default() {

@@ -11,6 +11,11 @@ const MIN_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// Loads or a repair wait for an urgent fold.
 const URGENT_FOLD_URGENCY: f64 = 0.9;
+/// This many waiting loads indicate a takeover, which needs the spare CPU for a few seconds.
+const MIN_BURST_LOAD_COUNT: usize = 2;
+/// Such loads lengthen the pauses fivefold, until the next log file has this fill.
+const MAX_YIELDING_FILL_FRACTION: f64 = 0.6;
+const YIELDING_URGENCY: f64 = -4.0;
 
 pub(super) struct MaintenancePacer {
     slice_start_time: Instant,
@@ -31,8 +36,15 @@ impl MaintenancePacer {
     }
 }
 
-/// Returns the fraction of each pause to skip. `log_fill` is 0 unless a checkpoint is due.
-pub(super) fn compute_urgency(log_fill: f64, has_urgent_fold: bool) -> f64 {
+/// Returns the fraction of each pause to skip, which is negative for a longer pause.
+/// `log_fill` is 0 unless a checkpoint is due.
+pub(super) fn compute_urgency(log_fill: f64, has_urgent_fold: bool, load_count: usize) -> f64 {
+    if load_count >= MIN_BURST_LOAD_COUNT
+        && !has_urgent_fold
+        && log_fill < MAX_YIELDING_FILL_FRACTION
+    {
+        return YIELDING_URGENCY;
+    }
     (log_fill / FINAL_FILL_FRACTION)
         .clamp(if has_urgent_fold { URGENT_FOLD_URGENCY } else { 0.0 }, 1.0)
 }
@@ -53,7 +65,7 @@ mod tests {
     ) -> (Duration, Duration) {
         let (mut elapsed, mut pause) = (Duration::ZERO, Duration::ZERO);
         for _ in 0..work_duration.div_duration_f64(WORK_SLICE) as u32 {
-            let urgency = compute_urgency(elapsed.div_duration_f64(fill_duration), false);
+            let urgency = compute_urgency(elapsed.div_duration_f64(fill_duration), false, 0);
             pause = compute_pause(WORK_SLICE, urgency);
             elapsed += WORK_SLICE + pause;
         }
@@ -71,6 +83,6 @@ mod tests {
 
     #[test]
     fn stops_pausing_before_the_log_is_full() {
-        assert_eq!(compute_pause(WORK_SLICE, compute_urgency(0.8, false)), Duration::ZERO);
+        assert_eq!(compute_pause(WORK_SLICE, compute_urgency(0.8, false, 32)), Duration::ZERO);
     }
 }

@@ -108,7 +108,7 @@ fn add_cell(memtable: &mut Memtable, cell: CellId, operations: &[u8]) {
             add_operation(Operation::Replace { header, value: &value.encode() })
         }
         CellState::Absent => add_operation(header_operation),
-        CellState::Damaged(last_valid) => {
+        CellState::Damaged(last_valid, _) => {
             add_operation(header_operation);
             add_operation(Operation::Damaged {
                 id: last_valid.id,

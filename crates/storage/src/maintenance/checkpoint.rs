@@ -8,7 +8,6 @@ use cellswarm_types::CellId;
 use super::JobContext;
 use crate::StorageResult;
 use crate::catalog::Catalog;
-use crate::cell_state::CellState;
 use crate::data_file::{EntryKind, FileNumber};
 use crate::headers::HeaderBlock;
 use crate::memtable::Memtable;
@@ -77,7 +76,7 @@ impl Checkpoint {
         } else if updates.len() >= base.len() {
             // A new cell's state arrives as a delta, and its partition must be chosen by that size.
             let operations = [base, &updates].concat();
-            let state = CellState::from_operations(&operations, context.report_progress);
+            let state = context.shared.compute_state(&operations, context.report_progress);
             let base = state.encode_base().expect("the operations start with a value");
             context.output.write_base(context.allocator, cell, &base)?;
             return Ok(operations.len() as u64);

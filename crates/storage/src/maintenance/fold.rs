@@ -6,14 +6,14 @@ use std::sync::Arc;
 use cellswarm_types::mutation::is_mutation_active;
 
 use super::JobContext;
+use crate::StorageResult;
 use crate::catalog::Catalog;
 use crate::cell_index::IndexEntry;
-use crate::cell_state::CellState;
 use crate::data_file::{Extent, FileNumber, StoredFile, list_chunk_cells};
 use crate::operation::{decode_bytes, decode_cell, encode_bytes, encode_cell};
 use crate::partition::PartitionId;
 use crate::reader::encode_gap;
-use crate::{StorageResult, StoreOptions};
+use crate::shared::Shared;
 
 /// Reading a gap of this length from a card takes about as long as another request.
 const MAX_READ_GAP_BYTES: u32 = 16 << 10;
@@ -41,13 +41,14 @@ pub(crate) struct Fold {
 }
 
 impl Fold {
-    pub fn new(catalog: &Catalog, id: PartitionId, options: &StoreOptions) -> Self {
+    pub fn new(catalog: &Catalog, id: PartitionId, shared: &Shared) -> Self {
         let partition = &catalog.partitions[&id];
         let cells = VecDeque::from_iter(
             catalog.index.iter().filter(|entry| entry.partition == id).copied(),
         );
         let extents = cells.iter().map(|entry| entry.base).chain(partition.chunks.iter().copied());
-        let pass_count = 1 + partition.count_chunk_bytes() / options.get_memtable_bytes();
+        let pass_bytes = shared.reduce_memory_limit(shared.options.get_fold_bytes());
+        let pass_count = 1 + partition.count_chunk_bytes() / pass_bytes;
         Self {
             files: extents.map(|extent| (extent.file, catalog.get_file(extent))).collect(),
             chunks: partition.chunks.clone(),
@@ -149,7 +150,7 @@ impl Fold {
         }
         let byte_count = operations.len() as u64;
         if operations.len() > base_bytes {
-            let state = CellState::from_operations(&operations, context.report_progress);
+            let state = context.shared.compute_state(&operations, context.report_progress);
             operations =
                 state.encode_base().expect("no data file has a tombstone among its values");
         }

@@ -226,7 +226,7 @@ impl Maintenance {
             (folded_id, is_exclusive) =
                 (Some(id), 2 * base_bytes >= capacity_bytes || 2 * cell_count >= MAX_CELL_COUNT);
             capacity_bytes += capacity_bytes / 2;
-            (Job::Fold(Fold::new(catalog, id, options)), FileKind::Fold)
+            (Job::Fold(Fold::new(catalog, id, &self.shared)), FileKind::Fold)
         } else {
             return Ok(None);
         };

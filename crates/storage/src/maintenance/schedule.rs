@@ -24,6 +24,9 @@ pub(super) const OVERDUE_PRESSURE: f64 = 1.5;
 /// Data files may take this multiple of the bases' length, and [`SPARE_LOG_COUNT`] log files more.
 const MAX_SPACE_FACTOR: f64 = 3.5;
 const SPARE_LOG_COUNT: u64 = 6;
+/// Any chunk may remove most of its values, which only a fold reveals. So a partition with chunks is
+/// folded once newer bases reach this fraction of all bases, and [`SPARE_LOG_COUNT`] log files more.
+const MAX_NEWER_BASE_FRACTION: f64 = 0.4;
 /// Bounds the number of open files of a large store.
 const MAX_FULL_PARTITION_COUNT: u64 = 256;
 
@@ -31,21 +34,34 @@ pub(super) struct FoldSchedule<'a> {
     catalog: &'a Catalog,
     options: &'a StoreOptions,
     replica: ReplicaId,
-    /// In ascending order.
-    checkpoint_files: Vec<FileNumber>,
+    /// The newest first, each with the live bases' length in it and in all newer ones.
+    checkpoint_files: Vec<(FileNumber, u64)>,
+    /// The length of all live bases.
+    base_bytes: u64,
 }
 
 impl<'a> FoldSchedule<'a> {
     pub fn new(catalog: &'a Catalog, options: &'a StoreOptions, replica: ReplicaId) -> Self {
-        let descriptors = catalog.files.values().map(|listed| listed.file.descriptor);
-        let checkpoints = descriptors.filter(|descriptor| descriptor.kind == FileKind::Checkpoint);
-        let checkpoint_files = checkpoints.map(|descriptor| descriptor.number).collect();
-        Self { catalog, options, replica, checkpoint_files }
+        let files = catalog.files.iter().rev();
+        let checkpoint_files = files
+            .filter(|(_, listed)| listed.file.descriptor.kind == FileKind::Checkpoint)
+            .scan(0, |total_bytes, (&number, listed)| {
+                *total_bytes += listed.live_base_bytes;
+                Some((number, *total_bytes))
+            })
+            .collect();
+        Self { catalog, options, replica, checkpoint_files, base_bytes: catalog.count_base_bytes() }
+    }
+
+    /// Returns the checkpoint files from `oldest` on.
+    fn list_checkpoints(&self, oldest: Option<FileNumber>) -> &[(FileNumber, u64)] {
+        let is_listed = |&(number, _): &_| oldest.is_some_and(|oldest| number >= oldest);
+        &self.checkpoint_files[..self.checkpoint_files.partition_point(is_listed)]
     }
 
     /// Returns the length of bases that a partition should have.
     pub fn get_partition_bytes(&self) -> u64 {
-        self.options.partition_bytes.max(self.catalog.count_base_bytes() / MAX_FULL_PARTITION_COUNT)
+        self.options.partition_bytes.max(self.base_bytes / MAX_FULL_PARTITION_COUNT)
     }
 
     /// Returns a number that reaches 1 when the fold of the partition is due.
@@ -60,15 +76,19 @@ impl<'a> FoldSchedule<'a> {
         let max_chunk_bytes = base_bytes as f64 * ratio * (0.6 + 0.8 * random_fraction);
         let max_age =
             self.options.max_checkpoint_count as f64 * age_fraction * (0.6 + 0.4 * random_fraction);
-        let age = partition.oldest_checkpoint.map_or(0, |oldest| {
-            self.checkpoint_files.len()
-                - self.checkpoint_files.partition_point(|&file| file < oldest)
+        let age = self.list_checkpoints(partition.oldest_checkpoint).len();
+        let first_newer_file = partition.chunks.first().map(|chunk| chunk.file + 1);
+        let newer_files = self.list_checkpoints(first_newer_file);
+        let max_newer_bytes = MAX_NEWER_BASE_FRACTION * self.base_bytes as f64
+            + (SPARE_LOG_COUNT * self.options.log_bytes) as f64;
+        let growth_pressure = newer_files.last().map_or(0.0, |&(_, newer_bytes)| {
+            newer_bytes as f64 / (max_newer_bytes * (0.6 + 0.4 * random_fraction))
         });
-        // A deletion is a short delta. A mass deletion must not make every partition overdue.
-        let deletion_pressure = (2.0 * partition.deleted_bytes as f64 / base_bytes as f64).min(1.0);
+        let deletion_pressure = 2.0 * partition.deleted_bytes as f64 / base_bytes as f64;
         (partition.count_chunk_bytes() as f64 / max_chunk_bytes)
             .max(age as f64 / max_age)
-            .max(deletion_pressure)
+            // A mass deletion or creation must not make every partition overdue.
+            .max(deletion_pressure.max(growth_pressure).min(1.0))
     }
 
     /// Returns the partition whose fold is most urgent, with its pressure, if any is due.
@@ -90,7 +110,7 @@ impl<'a> FoldSchedule<'a> {
         let files = self.catalog.files.values().filter(|listed| listed.header_blocks.is_empty());
         let get_length =
             |listed: &crate::catalog::CatalogFile| u64::from(listed.file.descriptor.footer_offset);
-        let max_bytes = MAX_SPACE_FACTOR * self.catalog.count_base_bytes() as f64
+        let max_bytes = MAX_SPACE_FACTOR * self.base_bytes as f64
             + (SPARE_LOG_COUNT * self.options.log_bytes) as f64;
         let pressure = files.clone().map(get_length).sum::<u64>() as f64 / max_bytes;
         let mut wasteful = files.filter(|listed| 2 * listed.live_base_bytes < get_length(listed));

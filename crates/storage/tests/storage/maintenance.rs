@@ -276,13 +276,20 @@ fn disk_use_stays_bounded_in_a_long_run_and_in_a_restart_loop() {
                 store.run_maintenance_step().unwrap();
             }
             assert!(disk.get_used_bytes() < 64 << 10, "{} bytes in use", disk.get_used_bytes());
-            assert!(disk.list_files().unwrap().len() <= 32);
+            // The identity, two logs and two manifests; the checkpoints and header files; and one fold
+            // for each partition, or three for one that small partitions have merged into.
+            let options = StoreOptions::new_small(seed);
+            let max_count = 5 + options.max_checkpoint_count + options.max_header_file_count;
+            let max_count = max_count + store.get_statistics().partition_count as usize + 2;
+            let names = disk.list_files().unwrap();
+            assert!(names.len() <= max_count.min(32), "more than {max_count} files: {names:?}");
         }
     }
 }
 
 /// Rewrites 400 values ten times under each of `replica_count` successive replica IDs. Returns the
-/// peak disk use as a fraction of the documented reserve, in which 32 log files are 128 MiB.
+/// peak disk use as a fraction of the documented reserve, with an eighth of its fixed part of 32 log
+/// files. So the values decide the result.
 fn measure_reserve_use(replica_count: u64, removes_retired_files: bool) -> f64 {
     const CELL_COUNT: u32 = 400;
     let (disk, mut value) = (Arc::new(MemoryFileSystem::default()), Value::default());
@@ -320,7 +327,7 @@ fn measure_reserve_use(replica_count: u64, removes_retired_files: bool) -> f64 {
         }
     }
     let value_bytes = u64::from(CELL_COUNT) * value.encode().len() as u64;
-    peak_bytes as f64 / (5 * value_bytes + 32 * options.log_bytes) as f64
+    peak_bytes as f64 / (5 * value_bytes + 4 * options.log_bytes) as f64
 }
 
 #[test]
@@ -378,10 +385,9 @@ fn deleted_cells_fit_into_the_documented_reserve() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: removed keys exceed the reserve")]
-fn known_issue_removed_keys_exceed_the_documented_reserve() {
+fn cells_whose_keys_were_removed_fit_into_the_documented_reserve() {
     let fraction = measure_reserve_use_of_emptied_cells(ValueStatus::Idle);
-    assert!(fraction <= 1.0, "known issue: removed keys exceed the reserve {fraction} times");
+    assert!(fraction <= 1.0, "the peak was {fraction} of the reserve");
 }
 
 #[test]
@@ -401,6 +407,7 @@ fn bad_delta_affects_only_its_own_cell() {
         header.apply_update(&update);
         store.append_record(&LogRecord::Update { cell, update });
         assert_eq!(store.load_value(cell).unwrap(), None);
+        assert_eq!(store.get_statistics().divergence_count, 1);
 
         let other_header = Box::new(create_header(0));
         let (other_cell, value) = (other_header.name.id(), diverged_value.encode());
@@ -420,6 +427,7 @@ fn bad_delta_affects_only_its_own_cell() {
         assert_eq!(recovered.replica, original.replica);
         assert_eq!(recovered.cells.find_cell(cell), Some(StoredCell::Record(*header)));
         assert_eq!(store.load_value(cell).unwrap(), None);
+        assert_eq!(store.get_statistics().divergence_count, 0, "the base records the damage");
         assert_eq!(store.load_value(other_cell).unwrap().as_ref(), Some(&diverged_value));
         store.append_record(&replacement);
         assert_eq!(store.load_value(cell).unwrap(), Some(Value::default()));
