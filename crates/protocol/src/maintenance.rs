@@ -91,6 +91,7 @@ impl Maintenance {
                 self.start_repairs(context, replicas);
             }
             self.visit_replicas(context, replicas, subscriptions);
+            replicas.wake_timer_hosts(context);
             self.takeovers.queue_cells(context, replicas);
             if context.environment.is_disk_healthy() {
                 self.packed_sweep.run_tick(context, replicas, &mut self.takeovers);

@@ -19,7 +19,7 @@ use crate::replica_table::ReplicaTable;
 /// Each live member of better rank gets this long to take over before the next one tries.
 pub(crate) const RANK_DELAY: Duration = Duration::from_millis(700);
 /// A cell with a waiting request campaigns at once, outside this limit.
-const MAX_CONCURRENT_TAKEOVERS: usize = 48;
+const MAX_CONCURRENT_TAKEOVERS: usize = 192;
 /// Keeps the scans for cells to take over below 3% of a board's CPU.
 const SCAN_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(70);
 /// The same at 20%, for a scan that follows the failure of a further peer.

@@ -58,6 +58,11 @@ impl PendingWork {
         }
     }
 
+    /// Returns the timers, unless the cell also has sends or error records.
+    pub fn get_only_timers(&self) -> Option<&TimerQueue> {
+        self.timers.as_deref().filter(|_| !self.has_sends && self.last_error_time.is_none())
+    }
+
     pub fn get_status(&self) -> ValueStatus {
         if self.timers.is_some() || self.has_sends {
             ValueStatus::PendingWork

@@ -13,6 +13,7 @@ mod follower;
 mod slot;
 mod sweep;
 mod table;
+mod timers;
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ use cellswarm_types::{
 };
 pub(crate) use sweep::PackedSweep;
 pub(crate) use table::{PackedEntry, PackedTable};
+pub(crate) use timers::PackedTimers;
 
 use crate::context::Context;
 use crate::record::VoteSet;

@@ -89,7 +89,9 @@ impl Replica {
                     is_restored: self.is_restored,
                 },
                 Role::Candidate(_) => return None,
-                Role::Host(host) => PackedRole::Host { lagging_ranks: host.describe_idle_state()? },
+                Role::Host(host) => {
+                    PackedRole::Host { lagging_ranks: host.describe_idle_state(context)? }
+                }
             },
         )
     }

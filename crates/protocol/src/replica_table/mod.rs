@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
-use crate::packing::{PackedReplica, PackedTable};
+use crate::packing::{PackedReplica, PackedTable, PackedTimers};
 use crate::proxy::RequestBatch;
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
@@ -101,6 +101,7 @@ pub(crate) struct ReplicaTable {
     sorted_cells: BTreeSet<CellId>,
     tombstones: FxHashMap<CellId, Config>,
     packed: PackedTable,
+    packed_timers: PackedTimers,
     /// True if a replica has been packed since the last `release_memory`.
     has_spare_capacity: bool,
     next_fold_request_at: Timestamp,

@@ -13,10 +13,12 @@ use crate::packing::{PackedEntry, PackedReplica, PackedRole, PackedTable};
 use crate::record::Record;
 use crate::replica::Replica;
 
-/// A host with a cached value is packed only above this multiple of the usual number of awake replicas.
+/// This multiple of the usual number of awake replicas may stay awake for their cached values.
 const MAX_AWAKE_FACTOR: usize = 2;
 /// An awake host takes as much memory as this many packed replicas.
 const AWAKE_REPLICA_WEIGHT: usize = 12;
+/// The same for what a packed host keeps of its timers.
+const TIMER_QUEUE_WEIGHT: usize = 2;
 
 /// An awake replica, or a temporary copy of a packed one.
 pub(crate) enum ReplicaView<'a> {
@@ -60,7 +62,20 @@ impl ReplicaTable {
             && !self.entries.contains_key(&cell)
             && let Some((name, packed)) = self.packed.remove_replica(cell)
         {
-            self.insert_replica(cell, Replica::from_packed(name, &packed, &self.packed));
+            let mut replica = Replica::from_packed(name, &packed, &self.packed);
+            if let Some(host) = replica.get_host_mut()
+                && let Some(queue) = self.packed_timers.queues.remove(&cell)
+            {
+                host.restore_timer_queue(queue);
+            }
+            self.insert_replica(cell, replica);
+        }
+    }
+
+    /// Wakes and polls packed hosts whose timers are nearly due. Call it in each tick of maintenance.
+    pub fn wake_timer_hosts(&mut self, context: &mut Context) {
+        for cell in self.packed_timers.select_due_cells(&context.environment.read_clock()) {
+            self.update(context, cell, |_, _| {});
         }
     }
 
@@ -74,15 +89,15 @@ impl ReplicaTable {
 
     /// Packs the replica of `cell` if it is idle, and too many are awake. Returns true if it did.
     pub fn try_pack_replica(&mut self, context: &mut Context, cell: CellId) -> bool {
-        let (awake_count, usual_count) = (self.entries.len(), context.settings.awake_replica_count);
-        let usual_count = reduce_ceiling(usual_count, context.node.is_memory_exhausted);
-        if awake_count <= usual_count {
+        let usual_count = context.settings.awake_replica_count;
+        if self.entries.len() <= reduce_ceiling(usual_count, context.node.is_memory_exhausted) {
             return false;
         }
-        let entry = self
-            .entries
-            .get(&cell)
-            .filter(|entry| entry.value_bytes == 0 || awake_count > MAX_AWAKE_FACTOR * usual_count);
+        // An election wakes thousands of followers for a moment, which must not cost a host its value.
+        let has_too_many_values =
+            context.node.resident_cells.len() > MAX_AWAKE_FACTOR * usual_count;
+        let entry = self.entries.get(&cell);
+        let entry = entry.filter(|entry| entry.value_bytes == 0 || has_too_many_values);
         let Some(packed) = entry.and_then(|entry| entry.replica.pack_idle_state(context)) else {
             return false;
         };
@@ -94,7 +109,10 @@ impl ReplicaTable {
         let Some(mut entry) = self.remove_entry(packed.cell) else { return };
         let header = entry.replica.record.header().clone();
         self.packed.insert_replica(&header.name, packed);
-        if let Some(host) = entry.replica.get_host().filter(|_| packed.is_host()) {
+        if let Some(host) = entry.replica.get_host_mut().filter(|_| packed.is_host()) {
+            self.packed_timers
+                .queues
+                .extend(host.take_timer_queue().map(|queue| (packed.cell, queue)));
             self.packed.max_read_round = self.packed.max_read_round.max(host.get_read_round());
             // It still hosts the cell.
             entry.is_announced = false;
@@ -123,10 +141,11 @@ impl ReplicaTable {
     }
 
     /// Counts the replicas and tombstones by their memory, in units of a packed replica. Hosts with
-    /// timers, sends or errors cannot be packed, so they are what can keep too many replicas awake.
+    /// near timers, sends or errors cannot be packed, so they are what can keep too many replicas awake.
     pub fn count_stored_cells(&self, usual_awake_count: usize) -> u64 {
         let excess_count = self.entries.len().saturating_sub(MAX_AWAKE_FACTOR * usual_awake_count);
         let count = self.entries.len() + self.packed.count_replicas() + self.tombstones.len();
+        let count = count + self.packed_timers.queues.len() * TIMER_QUEUE_WEIGHT;
         (count + excess_count * (AWAKE_REPLICA_WEIGHT - 1)) as u64
     }
 

@@ -126,13 +126,78 @@ fn timer_fires_after_a_restart_of_all_nodes() {
     assert_eq!(cluster.get_record(3).unwrap().1[Section::State].get(b"text"), Some(&b"ab!"[..]));
 }
 
+fn encode_timer(delay_ms: u64) -> Vec<u8> {
+    let schedule = TimerSchedule::Delay { delay_ms };
+    codec::encode(&("timer", Some(TimerSetting::new("append", "!".into(), schedule))))
+}
+
+#[test]
+fn host_with_a_distant_timer_is_packed_and_fires_it_on_time() {
+    let mut cluster = create_packed_cell();
+    let get_text = |cluster: &ScriptedCluster| {
+        cluster.get_record(3).unwrap().1[Section::State].get(b"text").unwrap().to_vec()
+    };
+    let call = create_call(CELL, "set_timer", encode_timer(100_000));
+    cluster.execute_request(9, call).unwrap();
+    let load_count = cluster.sum_statistic(|statistics| statistics.value_loads_total);
+    // The followers' checks wake the host every 30 s.
+    cluster.run_for(25_000);
+    assert_eq!(list_awake_nodes(&cluster), [0; 0]);
+    cluster.run_for(25_000);
+    assert_eq!(list_awake_nodes(&cluster), [0; 0]);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.value_loads_total), load_count);
+    // Without those checks, only the host's own schedule wakes it.
+    cluster.set_filter(|_, _, message| match get_body(message) {
+        Some(RegisterMessage::PreVote { .. } | RegisterMessage::QueryClaim) => Action::Drop,
+        _ => Action::Deliver,
+    });
+    cluster.run_for(49_800);
+    assert_eq!(get_text(&cluster), b"a");
+    cluster.run_for(400);
+    assert_eq!(get_text(&cluster), b"a!");
+}
+
+#[test]
+fn packed_host_with_a_timer_takes_a_few_hundred_bytes() {
+    let [fewer, more] = [500, 1000].map(|cell_count| {
+        let mut cluster = create_packing_cluster();
+        create_cells_with_call(&mut cluster, cell_count, "set_timer", &encode_timer(86_400_000));
+        let protocol = cluster.nodes.swap_remove(0).protocol;
+        -allocation_counter::measure(|| drop(protocol)).bytes_current
+    });
+    let bytes_per_host = (more - fewer) / 500;
+    println!("a host takes {bytes_per_host} bytes");
+    assert!(bytes_per_host < 300, "{bytes_per_host} bytes");
+}
+
+#[test]
+fn election_of_other_cells_does_not_cost_a_host_its_cached_values() {
+    const HOSTED_COUNT: usize = 100;
+    let mut cluster = ScriptedCluster::new();
+    cluster.nodes[1].environment.awake_replica_count = Some(HOSTED_COUNT);
+    cluster.restart_node(1);
+    create_cells(&mut cluster, 600);
+    cluster.set_target([1, 0, 2, 3, 4]);
+    let write_hosted_cells = |cluster: &mut ScriptedCluster| {
+        for index in 0..HOSTED_COUNT {
+            cluster
+                .execute_request(9, create_call(&format!("bed/{index}"), "append", "a"))
+                .unwrap();
+        }
+        cluster.nodes[1].protocol.get_statistics().value_loads_total
+    };
+    let load_count = write_hosted_cells(&mut cluster);
+    cluster.nodes[0].is_running = false;
+    cluster.set_status(0, PeerStatus::Down);
+    cluster.run_for(5000);
+    assert_eq!(write_hosted_cells(&mut cluster), load_count);
+}
+
 #[test]
 fn restarted_follower_packs_more_cells_with_timers_than_it_can_check_in_one_interval() {
     const CELL_COUNT: usize = 4000;
     let mut cluster = create_packing_cluster();
-    let schedule = TimerSchedule::Delay { delay_ms: 86_400_000 };
-    let timer = ("timer", Some(TimerSetting::new("append", "!".into(), schedule)));
-    create_cells_with_call(&mut cluster, CELL_COUNT, "set_timer", &codec::encode(&timer));
+    create_cells_with_call(&mut cluster, CELL_COUNT, "set_timer", &encode_timer(86_400_000));
     cluster.restart_node(2);
     // With a tick every 500 ms, the checks of one pass take over 30 s.
     for _ in 0..300 {
