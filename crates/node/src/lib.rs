@@ -13,6 +13,7 @@ mod event_loop;
 mod handle;
 mod heap;
 mod lifecycle;
+mod memory_level;
 mod memory_monitor;
 mod recovery;
 mod shared;

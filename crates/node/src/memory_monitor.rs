@@ -15,6 +15,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::NodeHandle;
 use crate::heap::{collapse_into_huge_pages, release_free_pages};
+use crate::memory_level::{MemorySample, ProcessMemory};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Child processes and replicas are counted, and the pages of the heap adjusted, at this interval.
@@ -22,17 +23,10 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// After this growth between two samples, a node with little memory samples faster for a survey interval.
 const VOLATILE_GROWTH_BYTES: u64 = 2 << 20;
 const VOLATILE_SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
-/// The part of the limit for the executable, the kernel, and the work that was admitted before exhaustion.
-const EXHAUSTION_MARGIN_BYTES: u64 = 20 << 20;
-/// A run adds megabytes to its process between two samples, so exhaustion assumes this much for each child.
-const MIN_RESERVED_CHILD_BYTES: u64 = 8 << 20;
-/// The margin of the memory that is in use, without that reserve. Up to 24 MiB of the executable are mapped.
-const USED_MARGIN_BYTES: u64 = 26 << 20;
-/// Within this margin, the value cache gives way to other uses, byte for byte.
-const YIELDING_MARGIN_BYTES: u64 = 32 << 20;
 const CACHE_STEP_BYTES: u64 = 512 << 10;
-/// Otherwise each short dip would restore the full ceilings, and a flood would fill them within one sample.
-const MIN_EXHAUSTION_DURATION: Duration = Duration::from_secs(2);
+/// Pressure and exhaustion last this long. Otherwise each short dip would restore the full ceilings,
+/// and a flood would fill them within one sample.
+const MIN_LEVEL_DURATION: Duration = Duration::from_secs(2);
 
 /// Global, because memory belongs to the process.
 static IS_UNDER_PRESSURE: AtomicBool = AtomicBool::new(false);
@@ -91,12 +85,10 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
             })
         })
     };
-    let exhaustion_bytes = limit_bytes.max(NODE_BYTES as u64) - EXHAUSTION_MARGIN_BYTES;
-    let [max_used_bytes, yielding_bytes] = [USED_MARGIN_BYTES, YIELDING_MARGIN_BYTES]
-        .map(|margin_bytes| limit_bytes.max(NODE_BYTES as u64) - margin_bytes);
     let (mut volatility_end_time, mut release_time) = (Instant::now(), Instant::now());
-    let mut exhaustion_end_time = Instant::now();
-    let (mut collapse, mut previous_bytes) = (None, measure_anonymous_bytes("self"));
+    let (mut pressure_end_time, mut exhaustion_end_time) = (Instant::now(), Instant::now());
+    let mut collapse = None;
+    let mut previous = MemorySample::new(measure_process("self"), &[], limit_bytes);
     // The part of the cache that replicas or other uses have taken.
     let mut displaced_bytes = 0;
     while let Ok(replica_count) = publish_state(displaced_bytes).await {
@@ -104,39 +96,43 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
         let extra_table_bytes = table_bytes.saturating_sub(packed_bytes).min(spare_bytes);
         let displacing_table_bytes = table_bytes.saturating_sub(packed_bytes) - extra_table_bytes;
         let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
-        if is_under_memory_pressure() || previous_bytes > yielding_bytes {
+        if is_under_memory_pressure() || previous.needs_trim() {
             release_free_pages();
         } else if collapse.as_ref().is_none_or(JoinHandle::is_finished) {
-            collapse =
-                Some(spawn_blocking(|| collapse_into_huge_pages(measure_anonymous_bytes("self"))));
+            let anonymous_bytes = measure_process("self").anonymous_bytes;
+            collapse = Some(spawn_blocking(move || collapse_into_huge_pages(anonymous_bytes)));
         }
         let (survey_time, mut children) = (Instant::now(), measure_child_processes());
         while survey_time.elapsed() < SURVEY_INTERVAL {
-            let is_volatile = Instant::now() < volatility_end_time;
+            let now = Instant::now();
+            let is_volatile = now < volatility_end_time;
             if is_volatile {
                 children = measure_child_processes();
             }
-            let used_bytes = children.iter().sum::<u64>() + measure_anonymous_bytes("self");
-            let reserved_bytes: u64 =
-                children.iter().map(|&bytes| MIN_RESERVED_CHILD_BYTES.saturating_sub(bytes)).sum();
-            if used_bytes + reserved_bytes > exhaustion_bytes || used_bytes > max_used_bytes {
-                exhaustion_end_time = Instant::now() + MIN_EXHAUSTION_DURATION;
+            let sample = MemorySample::new(measure_process("self"), &children, limit_bytes);
+            let used_bytes = sample.used_bytes;
+            if sample.is_exhausted() {
+                exhaustion_end_time = now + MIN_LEVEL_DURATION;
             }
-            let is_exhausted = Instant::now() < exhaustion_end_time;
-            let is_under_pressure = is_exhausted || used_bytes > threshold_bytes;
+            if sample.is_under_pressure() {
+                pressure_end_time = now + MIN_LEVEL_DURATION;
+            }
+            let is_exhausted = now < exhaustion_end_time;
+            let is_under_pressure = now < pressure_end_time || used_bytes > threshold_bytes;
             let has_pressure_changed =
                 IS_UNDER_PRESSURE.swap(is_under_pressure, Relaxed) != is_under_pressure;
-            if has_pressure_changed {
+            let has_exhaustion_changed = IS_EXHAUSTED.swap(is_exhausted, Relaxed) != is_exhausted;
+            if has_pressure_changed || has_exhaustion_changed {
                 tracing::info!(
                     is_under_pressure,
+                    is_exhausted,
                     used_bytes,
-                    threshold_bytes,
+                    headroom_bytes = sample.headroom_bytes,
                     "memory pressure changed"
                 );
             }
-            let excess_bytes =
-                used_bytes.saturating_sub(yielding_bytes).max(displacing_table_bytes);
-            if IS_EXHAUSTED.swap(is_exhausted, Relaxed) != is_exhausted
+            let excess_bytes = sample.count_yielded_cache_bytes().max(displacing_table_bytes);
+            if has_exhaustion_changed
                 || has_pressure_changed
                 || excess_bytes.abs_diff(displaced_bytes) >= CACHE_STEP_BYTES
             {
@@ -147,12 +143,12 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
                 release_free_pages();
                 release_time = Instant::now();
             }
-            let has_grown = used_bytes > previous_bytes + VOLATILE_GROWTH_BYTES
+            let has_grown = used_bytes > previous.used_bytes + VOLATILE_GROWTH_BYTES
                 && used_bytes + NODE_BYTES as u64 > limit_bytes;
             if has_grown {
                 volatility_end_time = Instant::now() + SURVEY_INTERVAL;
             }
-            previous_bytes = used_bytes;
+            previous = sample;
             let interval =
                 if is_volatile || has_grown { VOLATILE_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL };
             tokio::time::sleep(interval).await;
@@ -160,9 +156,9 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     }
 }
 
-/// Returns the bytes of each.
+/// Returns the anonymous bytes of each.
 fn measure_child_processes() -> Vec<u64> {
-    list_child_processes().iter().map(|pid| measure_anonymous_bytes(pid)).collect()
+    list_child_processes().iter().map(|pid| measure_process(pid).anonymous_bytes).collect()
 }
 
 /// Returns the process IDs.
@@ -173,23 +169,24 @@ pub(crate) fn list_child_processes() -> Vec<String> {
     Vec::from_iter(lists).join(" ").split_whitespace().map(String::from).collect()
 }
 
-fn measure_anonymous_bytes(pid: &str) -> u64 {
+fn measure_process(pid: &str) -> ProcessMemory {
     // Opening the file would cost as much as each read.
     static OWN_FILE: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
-    let byte_count = match &*OWN_FILE {
-        Some(file) if pid == "self" => read_anonymous_bytes(file),
-        _ => File::open(format!("/proc/{pid}/statm")).ok().as_ref().and_then(read_anonymous_bytes),
+    let memory = match &*OWN_FILE {
+        Some(file) if pid == "self" => read_process_memory(file),
+        _ => File::open(format!("/proc/{pid}/statm")).ok().as_ref().and_then(read_process_memory),
     };
-    byte_count.unwrap_or(0)
+    memory.unwrap_or_default()
 }
 
 /// The second field of `statm` counts the resident pages, and the third those that are not anonymous.
-fn read_anonymous_bytes(statm: &File) -> Option<u64> {
+fn read_process_memory(statm: &File) -> Option<ProcessMemory> {
     let mut buffer = [0; 128];
     let length = statm.read_at(&mut buffer, 0).ok()?;
     let mut fields = str::from_utf8(&buffer[..length]).ok()?.split(' ').map(str::parse::<u64>);
-    let page_count = fields.nth(1)?.ok()?.saturating_sub(fields.next()?.ok()?);
-    Some(page_count * rustix::param::page_size() as u64)
+    let [resident_bytes, file_bytes] = [fields.nth(1)?.ok()?, fields.next()?.ok()?]
+        .map(|page_count| page_count * rustix::param::page_size() as u64);
+    Some(ProcessMemory { anonymous_bytes: resident_bytes.saturating_sub(file_bytes), file_bytes })
 }
 
 /// Returns bytes.
@@ -204,10 +201,10 @@ mod tests {
 
     #[test]
     fn repeated_samples_follow_an_allocation() {
-        let initial_bytes = measure_anonymous_bytes("self");
+        let initial_bytes = measure_process("self").anonymous_bytes;
         let _block = std::hint::black_box(vec![1_u8; 64 << 20]);
         for pid in ["self".into(), std::process::id().to_string()] {
-            let growth_mib = (measure_anonymous_bytes(&pid) - initial_bytes) >> 20;
+            let growth_mib = (measure_process(&pid).anonymous_bytes - initial_bytes) >> 20;
             assert!((56..72).contains(&growth_mib), "{pid} grew by {growth_mib} MiB");
         }
     }

@@ -49,6 +49,7 @@ impl Context<'_> {
     pub fn can_relieve(&self, host: ReplicaId) -> bool {
         self.may_depose(host, self.local_replica())
             && !self.is_overloaded()
+            && !self.node.memory.is_under_pressure
             && !self.node.balancer.is_dedicated()
     }
 

@@ -12,7 +12,7 @@ const MIB: usize = 1 << 20;
 pub const NODE_BYTES: usize = 64 * MIB;
 
 /// The pages of the executable and libraries that are in use.
-const EXECUTABLE_BYTES: usize = 16 * MIB;
+pub const EXECUTABLE_BYTES: usize = 16 * MIB;
 /// Stacks, the member table, sessions, the route cache and the store's buffers.
 const BASE_BYTES: usize = 4 * MIB;
 pub const REPLICA_TABLE_BYTES: usize = 8 * MIB;

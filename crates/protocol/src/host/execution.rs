@@ -58,7 +58,7 @@ fn get_state_id(record: &Record) -> Option<ContentId> {
 /// A delta that the followers have committed stays in memory until the local log has it too.
 fn has_delta_memory(context: &Context) -> bool {
     context.node.uncommitted_delta_bytes.max(context.environment.count_unsynced_bytes())
-        < reduce_ceiling(MAX_NODE_UNCOMMITTED_BYTES, context.node.is_memory_exhausted)
+        < reduce_ceiling(MAX_NODE_UNCOMMITTED_BYTES, context.node.memory.is_under_pressure)
 }
 
 impl Host {
