@@ -82,3 +82,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A node with another swarm key tries to join. If it is yours, update its key file.
+      - alert: CellswarmSinkFails
+        expr: sum by (sink) (increase(cellswarm_sink_requests_total{outcome!="succeeded"}[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Requests to the sink {{ $labels.sink }} fail. See `cellswarm sink list` and the nodes' logs."

@@ -120,7 +120,10 @@ interface Cell {
   emit(event: string, payload?: unknown, options?: CellEventOptions): void;
   /** Publishes an event whose payload is `text` itself, for devices that do not read JSON. */
   emitText(event: string, text: string, options?: CellEventOptions<string>): void;
-  /** Sends a message to the cell `TYPE/NAME`. Messages to one cell take effect once, in order. */
+  /**
+   * Sends a message to the cell `TYPE/NAME`. Messages to one cell take effect once, in order.
+   * The method `post` of `$sink/NAME` sends `payload` to an HTTP endpoint.
+   */
   send(destination: string, method: string, payload?: unknown, options?: CellSendOptions): void;
   /** Sets a durable timer, replacing any timer with that name. */
   setTimer(name: string, options: CellTimerOptions): void;

@@ -76,6 +76,9 @@ pub const MODULE: &str = "/v1/modules/{type}";
 pub const VALUE: &str = "/v1/values/{type}/{name}";
 /// `DELETE` resumes the timers and sends of a restored cell.
 pub const VALUE_SNAPSHOT: &str = "/v1/values/{type}/{name}/snapshot";
+pub const SINKS: &str = "/v1/sinks";
+pub const SINK: &str = "/v1/sinks/{name}";
+pub const SINK_CHECK: &str = "/v1/sinks/{name}/check";
 pub const VALUE_STATE: &str = "/v1/values/{type}/{name}/state";
 pub const VALUE_SUSPENSION: &str = "/v1/values/{type}/{name}/suspension";
 /// `PUT` with [`crate::ModeSetting`] returns the same.

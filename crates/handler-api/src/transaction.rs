@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellswarm_types::{
     CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
-    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, StateMiss, StateVersion, TimerSchedule,
-    TimerSetting, validate_identifier,
+    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, SINK_METHOD, SINK_PREFIX, StateMiss,
+    StateVersion, TimerSchedule, TimerSetting, validate_identifier,
 };
 
 use crate::limits::{
@@ -136,6 +136,12 @@ impl Transaction {
     pub fn send_message(&mut self, send: CellSend) -> Result<(), CellError> {
         self.check_writable("send a message")?;
         check_identifier("method name", &send.method)?;
+        if send.destination.is_sink() && send.method != SINK_METHOD {
+            return Err(ErrorCode::HandlerError.with_message(format!(
+                "{} has no method \"{}\"; a sink has only \"{SINK_METHOD}\"",
+                send.destination, send.method
+            )));
+        }
         for callback in send.on_reply.iter().chain(&send.on_error) {
             self.check_method_exists("the send to", send.destination.as_str(), callback)?;
         }
@@ -295,7 +301,8 @@ impl Transaction {
 
 /// Parses the `TYPE/NAME` of a send.
 pub fn parse_destination(text: &str) -> Result<CellName, CellError> {
-    text.parse().map_err(convert_to_handler_error)
+    let sink = text.strip_prefix(SINK_PREFIX).map(CellName::new_sink);
+    sink.unwrap_or_else(|| text.parse()).map_err(convert_to_handler_error)
 }
 
 /// An invalid name is the handler's fault, not the client's.

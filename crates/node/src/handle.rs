@@ -121,6 +121,16 @@ impl NodeHandle {
         self.shared.lock_state().services.insert(service, handler);
     }
 
+    /// Runs `handler` in a new task for each attempt of a hosted cell's send to a sink.
+    pub fn set_sink_handler<F, R>(&self, handler: F)
+    where
+        F: Fn(cellswarm_types::SinkAttempt) -> R + Send + Sync + 'static,
+        R: Future<Output = cellswarm_types::SinkOutcome> + Send + 'static,
+    {
+        self.shared.lock_state().sink_handler =
+            Some(Arc::new(move |attempt| Box::pin(handler(attempt))));
+    }
+
     /// Returns once `genesis` is durable on this node, which is never while its disk has failed.
     /// Peers then fetch it. Returns `conflict` if the node belongs to another swarm.
     pub async fn accept_genesis(&self, genesis: Genesis) -> Result<(), CellError> {

@@ -12,7 +12,8 @@ use cellswarm_protocol::OverloadPolicy;
 use cellswarm_storage::{FileSystem, NamedFiles};
 use cellswarm_transport::SwarmKey;
 use cellswarm_types::{
-    CellError, CellResult, ClockReading, ErrorCode, ReplicaId, Request, Timestamp,
+    CellError, CellResult, ClockReading, ErrorCode, ReplicaId, Request, SinkAttempt, SinkOutcome,
+    Timestamp,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -25,6 +26,9 @@ pub const MAX_QUEUED_REQUESTS: usize = 8192;
 pub type Job = Box<dyn FnOnce(&mut EventLoop) + Send>;
 pub type Service =
     Arc<dyn Fn(ReplicaId, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
+
+pub type SinkHandler =
+    Arc<dyn Fn(SinkAttempt) -> Pin<Box<dyn Future<Output = SinkOutcome> + Send>> + Send + Sync>;
 
 pub struct Shared {
     pub submissions: mpsc::Sender<Submission>,
@@ -44,6 +48,7 @@ pub struct MutableState {
     pub key: SwarmKey,
     pub other_keys: Vec<SwarmKey>,
     pub services: BTreeMap<u8, Service>,
+    pub sink_handler: Option<SinkHandler>,
     /// The clocks at the start of the latest batch.
     pub clock: (Instant, ClockReading),
     /// As of the same batch, with its time.
@@ -82,6 +87,7 @@ impl Shared {
                 key,
                 other_keys,
                 services: BTreeMap::new(),
+                sink_handler: None,
                 clock: (Instant::now(), ClockReading::from_timestamp(Timestamp(0))),
                 catalog_knowledge: Default::default(),
                 majority_margin: 0,

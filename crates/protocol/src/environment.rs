@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cellswarm_types::{
     CellId, CellName, CellResult, ClockReading, Engine, LogPosition, LogRecord, PageRead,
-    PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, SwarmTime, Timestamp,
+    PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, SinkAttempt, SwarmTime, Timestamp,
 };
 
 /// Chosen by the caller of [`crate::Protocol::submit_request`], and returned with the result.
@@ -148,6 +148,9 @@ pub trait Environment: Engine {
 
     /// Reports that `peer` does not answer probes.
     fn report_unresponsive(&mut self, peer: ReplicaId);
+
+    /// Asks for exactly one call of [`crate::Protocol::handle_sink_outcome`].
+    fn start_sink_attempt(&mut self, attempt: SinkAttempt);
 
     /// Called exactly once for each submitted request, by its deadline.
     fn complete_request(&mut self, request_id: RequestId, result: CellResult);

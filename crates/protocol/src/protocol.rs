@@ -6,8 +6,8 @@ use cellswarm_types::codec::decode;
 use cellswarm_types::memory::MemoryState;
 use cellswarm_types::{
     CellId, CellName, Config, LoadedValue, LogPosition, RecordHeader, ReplicaId, Request,
-    RunOutcome, StoredBase, StoredCell, SubscriberId, SubscriptionCommand, Timestamp, UpdateResult,
-    Value,
+    RunOutcome, SinkOutcome, SinkSendId, StoredBase, StoredCell, SubscriberId, SubscriptionCommand,
+    Timestamp, UpdateResult, Value,
 };
 
 use crate::context::{Context, NodeState, RunOwner};
@@ -187,6 +187,20 @@ impl Protocol {
     ) {
         let (components, context) = &mut self.split(environment);
         components.replicas.handle_fold(context, cell, base);
+    }
+
+    pub fn handle_sink_outcome(
+        &mut self,
+        environment: &mut dyn Environment,
+        id: SinkSendId,
+        outcome: SinkOutcome,
+    ) {
+        let (Components { replicas, .. }, context) = &mut self.split(environment);
+        replicas.update(context, id.source, |replica, context| {
+            if let Some(host) = replica.get_host_mut() {
+                host.handle_sink_outcome(context.now, id, outcome);
+            }
+        });
     }
 
     pub fn handle_run_outcome(

@@ -322,6 +322,10 @@ impl<E: Engine> Environment for Context<E> {
         self.membership.report_unresponsive(peer);
     }
 
+    fn start_sink_attempt(&mut self, attempt: cellswarm_types::SinkAttempt) {
+        self.events.push_back(Event::SinkAttempt(attempt.into()));
+    }
+
     fn complete_request(&mut self, request_id: RequestId, result: CellResult) {
         self.events.push_back(Event::RequestCompleted { request_id, result });
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_membership::{Genesis, MembershipError};
 use cellswarm_storage::{OpenMode, StorageError};
-use cellswarm_types::{CellError, CellResult, DegradationCause, ReplicaId, SwarmTime};
+use cellswarm_types::{CellError, CellResult, DegradationCause, ReplicaId, SinkAttempt, SwarmTime};
 
 use crate::{CallId, DiskHealth, IncomingCall, StateFile};
 
@@ -26,6 +26,8 @@ pub enum Event {
         service: u8,
         request: Bytes,
     },
+    /// Answer exactly once with [`crate::Runtime::handle_sink_outcome`].
+    SinkAttempt(Box<SinkAttempt>),
     /// Write the named file, then call [`crate::Runtime::handle_file_written`].
     WriteFile {
         file: StateFile,

@@ -50,6 +50,7 @@ pub fn encode_metrics(state: &ServerState, statistics: &NodeStatistics) -> Strin
     let mut registry = Registry::with_prefix("cellswarm");
     register_server_metrics(&mut registry, state);
     state.mqtt.metrics.register_metrics(&mut registry);
+    state.sinks.metrics.register_metrics(&mut registry);
     register_cell_metrics(&mut registry, statistics);
     register_error_metrics(&mut registry, state, statistics);
     register_network_metrics(&mut registry, statistics);

@@ -8,6 +8,7 @@ use axum::http::HeaderValue;
 use cellswarm_control::Control;
 use cellswarm_membership::Profile;
 use cellswarm_mqtt::MqttServer;
+use cellswarm_sinks::SinkService;
 use cellswarm_types::ReplicaId;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +25,7 @@ pub struct ServerState {
     pub control: Arc<Control>,
     pub metrics: HttpMetrics,
     pub mqtt: Arc<MqttServer>,
+    pub sinks: Arc<SinkService>,
     pub tls: TlsServer,
     pub handshake_throttle: HandshakeThrottle,
     pub connection_limit: ConnectionLimit,
@@ -44,6 +46,7 @@ impl ServerState {
         let shutdown = CancellationToken::new();
         Self {
             mqtt: MqttServer::start(control.clone(), shutdown.clone()),
+            sinks: SinkService::start(control.clone()),
             control,
             metrics: HttpMetrics::default(),
             tls: TlsServer::new(settings.tls_name.clone()),

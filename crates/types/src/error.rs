@@ -51,6 +51,8 @@ define_error_codes! {
     MethodNotAllowed = ("method_not_allowed", 405),
     Expired = ("expired", 410),
     NodeFull = ("node_full", 507),
+    SinkRefused = ("sink_refused", 502),
+    OutcomeUnknown = ("outcome_unknown", 504),
 }
 
 impl ErrorCode {

@@ -77,6 +77,7 @@ pub const fn get_generation_start(generation: u64) -> u64 {
 /// The length limit of a type, method, event or timer name.
 pub const MAX_IDENTIFIER_BYTES: usize = 64;
 pub const MAX_INSTANCE_NAME_BYTES: usize = 200;
+pub const SINK_PREFIX: &str = "$sink/";
 const DIRECTORY_TYPE: &str = "$directory";
 
 /// Checks a type, method, event or timer name. `kind` names it in the error message.
@@ -150,6 +151,16 @@ impl CellName {
 
     pub fn is_system(&self) -> bool {
         self.0.starts_with('$')
+    }
+
+    /// Returns the destination of the sends to the sink `name`. It is no cell.
+    pub fn new_sink(name: &str) -> Result<Self, CellError> {
+        validate_identifier("sink name", name)?;
+        Ok(Self([SINK_PREFIX, name].concat().into()))
+    }
+
+    pub fn is_sink(&self) -> bool {
+        self.0.starts_with(SINK_PREFIX)
     }
 
     pub fn is_directory(&self) -> bool {

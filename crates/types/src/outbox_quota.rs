@@ -23,6 +23,8 @@ pub const SEND_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const QUOTA: Usage = Usage { count: 1024, byte_count: 256 << 10 };
 /// Sends to stalled destinations fill a reserve up to this, and leave the rest to the others.
 const STALLED_RESERVE_LIMIT: Usage = Usage { count: 896, byte_count: 224 << 10 };
+/// A sink holds no more of this than remains free.
+const SINK_LIMIT: Usage = Usage { count: 2 * QUOTA.count, byte_count: 2 * QUOTA.byte_count };
 /// A one-shot timer with more sends to one destination has the limits of a callback.
 const MAX_ONE_SHOT_SEND_COUNT: usize = 8;
 /// So does one with more payload for all destinations.
@@ -43,13 +45,15 @@ pub enum RunKind {
     Send,
     /// A send in a cycle of full outboxes.
     CycleSend,
+    /// Starts no run. It names the reserve of the sends to sinks, which share no limit with others.
+    Sink,
 }
 
 impl RunKind {
     /// Returns the limits for one destination and for all.
     fn get_limits(self) -> [Usage; 2] {
         let level = match self {
-            Self::Call => 1,
+            Self::Call | Self::Sink => 1,
             Self::Publish | Self::RepeatingTimer => 2,
             Self::OneShotTimer | Self::Callback
                 if is_mutation_active("timer_takes_cycle_limit") =>
@@ -111,10 +115,11 @@ pub fn is_below_outbox_limits(count: usize, byte_count: usize, sends: &[CellSend
 }
 
 fn is_bulk(sends: &[CellSend]) -> bool {
-    let mut destinations: Vec<_> = sends.iter().map(|send| send.destination.id()).collect();
+    let sends = sends.iter().filter(|send| !send.destination.is_sink());
+    let mut destinations: Vec<_> = sends.clone().map(|send| send.destination.id()).collect();
     destinations.sort_unstable();
     destinations.chunk_by(CellId::eq).any(|sends| sends.len() > MAX_ONE_SHOT_SEND_COUNT)
-        || sends.iter().map(|send| send.payload.len()).sum::<usize>() > MAX_ONE_SHOT_PAYLOAD_BYTES
+        || sends.map(|send| send.payload.len()).sum::<usize>() > MAX_ONE_SHOT_PAYLOAD_BYTES
 }
 
 /// A send that does not fit.
@@ -124,6 +129,15 @@ struct Excess {
     is_total: bool,
     usage: Usage,
     limit: Usage,
+}
+
+/// Omits the sends to sinks, which fail without failing or delaying their run.
+fn list_blocking_excesses<'a>(
+    sends: &'a [CellSend],
+    results: &'a [Result<Option<RunKind>, Excess>],
+) -> impl Iterator<Item = (&'a CellSend, &'a Excess)> + Clone {
+    let results = std::iter::zip(sends, results).filter(|(send, _)| !send.destination.is_sink());
+    results.filter_map(|(send, result)| Some((send, result.as_ref().err()?)))
 }
 
 #[derive(Clone, Default)]
@@ -189,8 +203,7 @@ impl OutboxUsage {
                 usage.count, usage.byte_count, limit.count, limit.byte_count
             ))
         };
-        let excesses = std::iter::zip(sends, &results)
-            .filter_map(|(send, result)| Some((send, result.as_ref().err()?)));
+        let excesses = list_blocking_excesses(sends, &results);
         if let Some((send, excess)) = excesses.clone().next() {
             let is_draining = excesses.clone().any(|(_, excess)| !is_stalled(excess.blocker));
             let code = match kind {
@@ -203,12 +216,12 @@ impl OutboxUsage {
                 return Err(create_error(code, send, excess, "nothing was changed"));
             }
         }
-        let admissions = std::iter::zip(sends, results).map(|(send, result)| match result {
-            Ok(reserve) => SendAdmission::Stored { reserve },
+        let admissions = std::iter::zip(sends, &results).map(|(send, result)| match result {
+            &Ok(reserve) => SendAdmission::Stored { reserve },
             Err(excess) => SendAdmission::Refused(create_error(
                 ErrorCode::OutboxFull,
                 send,
-                &excess,
+                excess,
                 "this send had no effect",
             )),
         });
@@ -218,8 +231,8 @@ impl OutboxUsage {
     /// Returns the destinations that must complete sends before `sends` fit, in a fixed order.
     pub fn list_blockers(&self, sends: &[CellSend], kind: RunKind) -> Vec<CellId> {
         let results = self.allocate_sends(sends, kind, |_| false);
-        let excesses = results.into_iter().filter_map(Result::err);
-        let mut blockers: Vec<_> = excesses.map(|excess| excess.blocker).collect();
+        let excesses = list_blocking_excesses(sends, &results);
+        let mut blockers: Vec<_> = excesses.map(|(_, excess)| excess.blocker).collect();
         blockers.sort_unstable();
         blockers.dedup();
         blockers
@@ -237,6 +250,9 @@ impl OutboxUsage {
         let mut outbox = self.clone();
         let allocate_send = |send: &CellSend| {
             let (destination, byte_count) = (send.destination.id(), send.payload.len());
+            if send.destination.is_sink() {
+                return outbox.allocate_sink_send(destination, byte_count);
+            }
             let usage = outbox.shared.get_usage(destination).add_send(byte_count);
             let total = outbox.shared.total.add_send(byte_count);
             let is_total = !usage.exceeds(destination_limit);
@@ -265,6 +281,27 @@ impl OutboxUsage {
             Ok(reserve)
         };
         sends.iter().map(allocate_send).collect()
+    }
+
+    fn allocate_sink_send(
+        &mut self,
+        sink: CellId,
+        byte_count: usize,
+    ) -> Result<Option<RunKind>, Excess> {
+        let account = self.reserves.entry(RunKind::Sink).or_default();
+        let (held, total) = (account.get_usage(sink), account.total);
+        let usage = held.add_send(byte_count);
+        if usage.add_usage(total).exceeds(SINK_LIMIT) {
+            let limit = Usage {
+                count: (SINK_LIMIT.count + held.count).saturating_sub(total.count) / 2,
+                byte_count: (SINK_LIMIT.byte_count + held.byte_count)
+                    .saturating_sub(total.byte_count)
+                    / 2,
+            };
+            return Err(Excess { blocker: sink, is_total: false, usage, limit });
+        }
+        self.add_send(sink, byte_count, Some(RunKind::Sink));
+        Ok(Some(RunKind::Sink))
     }
 
     /// Returns `destination` if it has stored sends, and otherwise the one with the most bytes.

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{BackupId, CellListQuery, RouteList, RuleList, StartedBackup, StoredTokenPage};
+use cellswarm_api::{
+    BackupId, CellListQuery, RouteList, RuleList, SinkList, StartedBackup, StoredTokenPage,
+};
 use cellswarm_client::{CellName, Client, Method};
 use cellswarm_types::version::{ClusterVersion, MIN_CLUSTER_VERSION, get_max_cluster_version};
 use cellswarm_types::{Value, codec};
@@ -71,6 +73,12 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         token_pages: export_tokens(&client).await.context("cannot read the tokens")?,
     };
     writer.write_record(&manifest)?;
+    for sink in retry_request(|| client.get_json::<SinkList>(paths::SINKS)).await?.sinks {
+        eprintln!(
+            "note: sink {} has secrets, so the backup omits it; add it before a restore",
+            sink.name
+        );
+    }
     for deployment in &manifest.types {
         let module =
             client.get_bytes(&format_path(paths::MODULE, &[&deployment.type_name])).await?;

@@ -29,6 +29,7 @@ mod recover;
 mod restore;
 mod restore_cells;
 mod route;
+mod sink;
 mod status;
 mod tail;
 mod test;
@@ -103,6 +104,8 @@ pub enum Command {
     Route(route::Arguments),
     /// Add, list or remove the rules that keep cells in a zone or on a node
     Placement(placement::Arguments),
+    /// Add, list or remove the HTTP endpoints that cells send to, or that receive their events
+    Sink(sink::Arguments),
     /// Add, list or remove floating addresses, which survive the failure of a node
     Address(address::Arguments),
     /// Rotate the swarm key, or export its CA certificate
@@ -150,6 +153,7 @@ impl Command {
             Self::Token(arguments) => token::run(arguments).await,
             Self::Route(arguments) => route::run(arguments).await,
             Self::Placement(arguments) => placement::run(arguments).await,
+            Self::Sink(arguments) => sink::run(arguments).await,
             Self::Address(arguments) => address::run(arguments).await,
             Self::Key(arguments) => key::run(arguments).await,
             Self::Context(arguments) => context::run(arguments),

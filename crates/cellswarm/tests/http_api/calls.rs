@@ -111,6 +111,7 @@ async fn pages_through_cells_and_state() {
 #[tokio::test]
 async fn describes_itself_without_a_token() {
     let swarm = Swarm::start(3).await;
+    swarm.run_command("sink add pager --url http://127.0.0.1:1").unwrap();
     let response = swarm.build_request(0, "GET /openapi.json").with_token("").send();
     let description = response.expect_json();
     let parameters =

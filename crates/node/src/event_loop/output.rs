@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellswarm_runtime::{Event, IncomingCall, PeerCall, StateFile};
-use cellswarm_types::{CellError, ErrorCode};
+use cellswarm_types::{CellError, ErrorCode, SinkAttempt, SinkOutcome};
 use tokio::sync::oneshot;
 
 use super::{EventLoop, send_job};
@@ -35,6 +35,7 @@ impl EventLoop {
                 Event::CallReceived { call, service, request } => {
                     self.start_service(call, service, request);
                 }
+                Event::SinkAttempt(attempt) => self.start_sink_attempt(*attempt),
                 Event::WriteFile { file, content } => self.start_file_write(file, content),
                 Event::Initialized(genesis) => {
                     drop(self.shared.genesis.send_replace(Some(genesis)))
@@ -68,6 +69,18 @@ impl EventLoop {
                 ))),
             };
             send_job(&sender, move |runtime| runtime.answer_call(call, result));
+        });
+    }
+
+    fn start_sink_attempt(&self, attempt: SinkAttempt) {
+        let handler = self.shared.lock_state().sink_handler.clone();
+        let (id, sender) = (attempt.id, self.completion_sender.clone());
+        tokio::spawn(async move {
+            let outcome = match handler {
+                Some(handler) => handler(attempt).await,
+                None => SinkOutcome::Deferred,
+            };
+            send_job(&sender, move |runtime| runtime.handle_sink_outcome(id, outcome));
         });
     }
 

@@ -5,7 +5,7 @@
 //! The removal of a send commits together with the scheduling of its callback, so that runs once.
 
 use bytes::Bytes;
-use cellswarm_types::codec::decode_next;
+use cellswarm_types::codec::{decode_next, encode};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellError, CellId, CellName, CellSend, ErrorCode, ErrorSource, RunKind, Section, SendAdmission,
@@ -13,6 +13,7 @@ use cellswarm_types::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::deletion::has_deletion_marker;
 use super::restoration::is_suspended;
@@ -65,6 +66,8 @@ pub(crate) enum OutboxContent {
     Send(StoredSend),
     /// A send that counts toward the reserve of a kind of run.
     ReservedSend(RunKind, StoredSend),
+    /// A send to a sink, with its idempotency key.
+    SinkSend(u128, StoredSend),
 }
 
 /// Returns the reserve toward which a stored [`OutboxEntry`] counts, without decoding its send.
@@ -76,10 +79,15 @@ pub(super) fn decode_reserve(mut entry: &[u8]) -> Option<RunKind> {
         Activation,
         Send,
         ReservedSend(RunKind),
+        SinkSend,
     }
     let (_, _, prefix): (Version, &[u8], _) =
         decode_next(&mut entry).expect("outbox entries are written or validated by this module");
-    if let ContentPrefix::ReservedSend(kind) = prefix { Some(kind) } else { None }
+    match prefix {
+        ContentPrefix::ReservedSend(kind) => Some(kind),
+        ContentPrefix::SinkSend => Some(RunKind::Sink),
+        _ => None,
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,7 +113,7 @@ impl OutboxContent {
                 Some(StoredSend { content, on_reply: None, on_error: None })
             }
             Self::Activation { .. } => None,
-            Self::Send(send) | Self::ReservedSend(_, send) => Some(send),
+            Self::Send(send) | Self::ReservedSend(_, send) | Self::SinkSend(_, send) => Some(send),
         }
     }
 }
@@ -192,6 +200,12 @@ impl Transaction<'_> {
         }
         let send = StoredSend { content, on_reply, on_error };
         match admission {
+            SendAdmission::Stored { .. } if destination.is_sink() => {
+                // The instant has a random timeline, so equal cells of two sites get different keys.
+                let identity = (self.name, self.get_next_send_sequence(), self.clock.get_instant());
+                let key = xxh3_128(&encode(&identity));
+                self.enqueue_entry(destination, OutboxContent::SinkSend(key, send))
+            }
             SendAdmission::Stored { reserve: None } => {
                 self.enqueue_entry(destination, OutboxContent::Send(send))
             }

@@ -154,8 +154,9 @@ impl Transaction<'_> {
     fn adapt_imported_sends(&mut self, catalog_revision: u64) {
         for (key, bytes) in self.value[Section::Outbox].clone().iter() {
             let mut entry: OutboxEntry = decode_entry(bytes);
-            if let OutboxContent::Send(send) | OutboxContent::ReservedSend(_, send) =
-                &mut entry.content
+            if let OutboxContent::Send(send)
+            | OutboxContent::ReservedSend(_, send)
+            | OutboxContent::SinkSend(_, send) = &mut entry.content
             {
                 send.content.catalog_revision = catalog_revision;
                 // A restore is an outage of unknown length, after which every expiry has passed.

@@ -21,6 +21,7 @@ mod reorder_buffer;
 mod replication;
 mod send_window;
 mod sends;
+mod sink_window;
 
 use std::collections::VecDeque;
 use std::time::Duration;

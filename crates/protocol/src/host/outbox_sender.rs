@@ -5,7 +5,7 @@
 //!
 //! # Invariant
 //!
-//! A send that may have been transmitted ends only with the destination's committed outcome.
+//! A send to a cell that may have been transmitted ends only with the destination's committed outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,12 +14,13 @@ use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellId, CellName, CellResult, ErrorCode, Operation, Request, SEND_STALL_TIMEOUT, Section,
-    SendAttempt, SendReceipt, SendStatus, SourceProgress, Timestamp, Value, Version,
+    SendAttempt, SendReceipt, SendStatus, SinkOutcome, SourceProgress, Timestamp, Value, Version,
     create_send_expiry_error,
 };
 
 use super::send_window::{RETRY_DELAY, SendOutcome, SendState, SendWindow, WINDOW_LENGTH};
 use super::sends::{HostRequestKey, submit_host_request};
+use super::sink_window::SinkProgress;
 use crate::cell::backup_snapshot::get_backup_number;
 use crate::cell::outbox::{OutboxContent, OutboxKey, get_outbox_entry, list_outbox_keys};
 use crate::cell::send_cycles::{CycleRemedy, DetectedCycle, WaitState};
@@ -44,6 +45,7 @@ pub(super) struct Source<'a> {
     pub value: &'a Value,
     pub version: Version,
     pub committed: Option<Version>,
+    pub adopted_version: Version,
 }
 
 impl Source<'_> {
@@ -170,6 +172,22 @@ impl OutboxSender {
             Err(error) => Some(SendOutcome { result: Err(error), backup: 0 }),
         };
         self.finish_attempt(context.now, key, outcome);
+    }
+
+    pub(super) fn handle_sink_outcome(
+        &mut self,
+        now: Timestamp,
+        key: OutboxKey,
+        outcome: SinkOutcome,
+    ) {
+        if let Some(window) = self.windows.get_mut(&key.destination)
+            && matches!(window.get_state_mut(key.sequence), Some(SendState::InFlight))
+            && let Some(progress) = &mut window.sink
+        {
+            progress.record_outcome(outcome);
+            let outcome = progress.result.clone().map(|result| SendOutcome { result, backup: 0 });
+            self.finish_attempt(now, key, outcome);
+        }
     }
 
     /// `result` is from a read of the source that started after the destination's version `since`.
@@ -303,7 +321,7 @@ impl OutboxSender {
     fn fill_windows(&mut self, context: &Context, source: Source) {
         for key in list_outbox_keys(source.value) {
             let window = self.windows.entry(key.destination).or_default();
-            if window.sends.len() == WINDOW_LENGTH || window.contains(key.sequence) {
+            if window.sends.len() >= window.get_capacity() || window.contains(key.sequence) {
                 continue;
             }
             let Some(entry) = get_outbox_entry(source.value, key) else { continue };
@@ -314,6 +332,9 @@ impl OutboxSender {
                 && due_time > context.environment.get_swarm_time()
             {
                 return self.schedule_scan(context.now + RETRY_DELAY);
+            }
+            if let OutboxContent::SinkSend(..) = entry.content {
+                window.sink = Some(Box::new(SinkProgress::new(source, entry.version)));
             }
             window.sends.push_back((key.sequence, SendState::Unsent));
         }
@@ -328,7 +349,9 @@ impl OutboxSender {
         for key in list_outbox_keys(source.value) {
             let count = counts.entry(key.destination).or_default();
             *count += 1;
-            if (*count > WINDOW_LENGTH || is_mutation_active("expire_transmitted_send"))
+            let window = self.windows.get(&key.destination);
+            let capacity = window.map_or(WINDOW_LENGTH, SendWindow::get_capacity);
+            if (*count > capacity || is_mutation_active("expire_transmitted_send"))
                 && let Some(entry) = get_outbox_entry(source.value, key)
                 && let Some(send) = entry.content.into_send()
                 && let Some((start, lifetime_ms)) = send.content.expiry
@@ -344,7 +367,7 @@ impl OutboxSender {
         let mut windows: Vec<_> = self.windows.iter_mut().collect();
         windows.sort_by_key(|(_, window)| window.retry_at);
         let (mut send_count, mut retry_count, mut next_retry_at) = (0, 0, None);
-        for (_, window) in &windows {
+        for (_, window) in windows.iter().filter(|(_, window)| window.sink.is_none()) {
             let count = if window.failure_count > 0 { &mut retry_count } else { &mut send_count };
             *count += window.count_in_flight();
         }
@@ -352,6 +375,25 @@ impl OutboxSender {
             if window.retry_at > context.now {
                 next_retry_at = Some(window.retry_at);
                 break;
+            }
+            if let (Some(progress), Some((sequence, state))) =
+                (&window.sink, window.sends.front_mut())
+            {
+                let key = OutboxKey { sequence: *sequence, destination };
+                match (&*state, progress.result.clone()) {
+                    (SendState::Unsent, Some(result)) => {
+                        *state = SendState::Answered(Box::new(SendOutcome { result, backup: 0 }));
+                        self.answered_destinations.insert(destination);
+                    }
+                    (SendState::Unsent, None) => {
+                        *state = SendState::InFlight;
+                        context
+                            .environment
+                            .start_sink_attempt(progress.create_attempt(source, key));
+                    }
+                    _ => {}
+                }
+                continue;
             }
             let (count, first_limit, pipeline_limit) = if window.failure_count > 0 {
                 (&mut retry_count, MAX_RETRIES_IN_FLIGHT, 0)

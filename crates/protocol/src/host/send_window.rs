@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A send stays in its window until its removal is committed. So no host has ever transmitted a
-//! send that follows [`WINDOW_LENGTH`] others to the same destination.
+//! send that follows [`SendWindow::get_capacity`] others to the same destination.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,12 +11,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_types::{BackupNumber, CellError, Timestamp, Version};
 
+use super::sink_window::SinkProgress;
 use crate::cell::send_cycles::WaitState;
 
 pub(super) const WINDOW_LENGTH: usize = 64;
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The delay grows with each consecutive failure, up to this multiple.
 const MAX_RETRY_DELAY_FACTOR: u32 = 4;
+/// All cells of a node can wait for one sink, for hours.
+const MAX_SINK_RETRY_DELAY_FACTOR: u32 = 16;
 
 pub(super) struct SendOutcome {
     pub result: Result<Bytes, CellError>,
@@ -41,12 +44,19 @@ pub(super) struct SendWindow {
     pub retry_at: Timestamp,
     /// How long the window had waited for its destination at the last scan of the outbox.
     pub waited_duration: Duration,
-    /// The number of failed attempts since the last answer, up to [`MAX_RETRY_DELAY_FACTOR`].
+    /// The number of failed attempts since the last answer, up to the largest factor of the delay.
     pub failure_count: u32,
     pub wait_state: WaitState,
+    /// Present if the destination is a sink.
+    pub sink: Option<Box<SinkProgress>>,
 }
 
 impl SendWindow {
+    /// An endpoint cannot order requests, so it gets one at a time.
+    pub fn get_capacity(&self) -> usize {
+        if self.sink.is_some() { 1 } else { WINDOW_LENGTH }
+    }
+
     pub fn get_since(&self, sequence: u64) -> Version {
         let (version, first_sequence) = self.since;
         if sequence >= first_sequence { version } else { 0 }
@@ -91,7 +101,12 @@ impl SendWindow {
         }
         // The attempts that were in flight together count as one failure.
         if self.retry_at <= now {
-            self.failure_count = (self.failure_count + 1).min(MAX_RETRY_DELAY_FACTOR);
+            let max_factor = if self.sink.is_some() {
+                MAX_SINK_RETRY_DELAY_FACTOR
+            } else {
+                MAX_RETRY_DELAY_FACTOR
+            };
+            self.failure_count = (self.failure_count + 1).min(max_factor);
             self.retry_at = now + RETRY_DELAY * self.failure_count;
         }
     }

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellId, CellName, CellResult, Request, Timestamp, Version};
+use cellswarm_types::{
+    CellId, CellName, CellResult, Request, SinkOutcome, SinkSendId, Timestamp, Version,
+};
 
 use super::Host;
 use super::outbox_sender::Source;
@@ -66,6 +68,13 @@ impl Host {
         }
     }
 
+    pub fn handle_sink_outcome(&mut self, now: Timestamp, id: SinkSendId, outcome: SinkOutcome) {
+        if let Some(outbox) = &mut self.outbox {
+            let key = OutboxKey { sequence: id.sequence, destination: id.destination };
+            outbox.handle_sink_outcome(now, key, outcome);
+        }
+    }
+
     /// True while the cell fails incoming sends to end a deadlock in a cycle of full outboxes.
     pub fn has_deadlocked_sends(&self) -> bool {
         self.outbox.as_ref().is_some_and(|outbox| outbox.is_failing_sends())
@@ -117,7 +126,8 @@ impl Host {
         if outbox.is_scan_due(context.now, committed) || is_mutation_active("send_before_commit") {
             let (header, value) = record.load_partial_value(context)?;
             let had_outcomes = outbox.has_outcomes();
-            let source = Source { name: &header.name, value, version: self.version, committed };
+            let (version, adopted_version) = (self.version, self.adopted_version);
+            let source = Source { name: &header.name, value, version, committed, adopted_version };
             outbox.scan_outbox(context, source);
             if outbox.has_outcomes() && !had_outcomes {
                 return Some(context.now);

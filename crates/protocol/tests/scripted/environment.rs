@@ -9,6 +9,7 @@ use cellswarm_types::*;
 
 #[derive(Default)]
 pub struct TestEnvironment {
+    pub sink_attempts: Vec<cellswarm_types::SinkAttempt>,
     pub now: Timestamp,
     pub swarm_time_offset: SwarmTime,
     /// Overrides `target`.
@@ -193,6 +194,10 @@ impl Engine for TestEnvironment {
 }
 
 impl Environment for TestEnvironment {
+    fn start_sink_attempt(&mut self, attempt: cellswarm_types::SinkAttempt) {
+        self.sink_attempts.push(attempt);
+    }
+
     fn now(&self) -> Timestamp {
         self.now
     }

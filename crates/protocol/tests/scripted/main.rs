@@ -29,6 +29,7 @@ mod run_forecast;
 mod send_graphs;
 mod sends;
 mod session_quota;
+mod sinks;
 mod streams;
 mod subscriber;
 mod subscriptions;

@@ -24,7 +24,7 @@ use cellswarm_protocol::{
 };
 use cellswarm_storage::{Command, Origin, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
-use cellswarm_types::{CellError, Engine, Request, RunOutcome, Timestamp};
+use cellswarm_types::{CellError, Engine, Request, RunOutcome, SinkOutcome, SinkSendId, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -247,6 +247,12 @@ impl<E: Engine> Runtime<E> {
     pub fn handle_run_outcome(&mut self, run_id: u64, outcome: RunOutcome) {
         if let Some(protocol) = &mut self.protocol {
             protocol.handle_run_outcome(&mut self.context, run_id, outcome);
+        }
+    }
+
+    pub fn handle_sink_outcome(&mut self, id: SinkSendId, outcome: SinkOutcome) {
+        if let Some(protocol) = &mut self.protocol {
+            protocol.handle_sink_outcome(&mut self.context, id, outcome);
         }
     }
 

@@ -17,6 +17,7 @@ mod openapi;
 mod pipeline;
 mod placement;
 mod probes;
+mod sinks;
 mod status;
 mod swarm;
 mod time;
@@ -47,6 +48,7 @@ fn merge_routers() -> ApiRouter {
         .merge(deployments::create_router())
         .merge(events::create_router())
         .merge(mqtt_routes::create_router())
+        .merge(sinks::create_router())
         .merge(maintenance::create_router())
         .merge(pipeline::create_router())
         .merge(placement::create_router())

@@ -11,10 +11,14 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{DeploymentInfo, MethodInfo, Route, RouteList, RuleList, TimeStatus};
+use cellswarm_api::{
+    DeploymentInfo, MethodInfo, Route, RouteList, RuleList, SinkCheck, SinkInfo, SinkList,
+    TimeStatus,
+};
 use cellswarm_client::{Client, Method};
 use cellswarm_control::estimate_deployment_bytes;
 use cellswarm_mqtt::check_route_replacement;
+use cellswarm_sinks::{MAX_SINK_COUNT, describe_sink};
 use ring::digest::{SHA256, digest};
 use serde::Serialize;
 use serde::de::IgnoredAny;
@@ -28,9 +32,9 @@ use crate::output::escape_control_characters;
 
 #[derive(Serialize)]
 pub struct Change {
-    /// `time_zone`, `placement NAME`, `type NAME` or `route NAME`.
+    /// `time_zone`, `placement NAME`, `sink NAME`, `type NAME` or `route NAME`.
     subject: String,
-    /// Null for an addition. A type is represented by the hash of its module.
+    /// Null for an addition. A type is represented by the hash of its module, and a sink without secrets.
     old: Value,
     /// Null for a removal.
     new: Value,
@@ -90,17 +94,21 @@ impl Plan {
         plan.compare_routes(client, file).await?;
         plan.compare_placement_rules(client, file, force).await?;
         plan.changes.retain(|change| change.old != change.new);
+        let sink_removals = plan.compare_sinks(client, file).await?;
         plan.check_catalog_space(client, file).await?;
-        plan.changes.extend(type_removals);
+        plan.changes.extend(type_removals.into_iter().chain(sink_removals));
         Ok(plan)
     }
 
     /// Repeats the dry run of one deployment, with the size of all other changes.
     async fn check_catalog_space(&self, client: &Client, file: &SiteFile) -> Result<()> {
         let (mut deployments, mut reserved_bytes) = (Vec::new(), 0);
-        for Change { subject, old, new, .. } in &self.changes {
+        for Change { subject, old, new, body, .. } in &self.changes {
             match subject.strip_prefix("type ") {
                 Some(name) => deployments.push(name),
+                None if subject.starts_with("sink ") => {
+                    reserved_bytes += new.to_string().len() + body.as_ref().map_or(0, Bytes::len)
+                }
                 None => {
                     let new_bytes = subject.len() + new.to_string().len() + "null".len();
                     reserved_bytes += new_bytes.saturating_sub(old.to_string().len());
@@ -277,6 +285,33 @@ impl Plan {
             }),
         );
         Ok(())
+    }
+
+    /// Returns the removals. The other changes go first, so that new code finds its sinks.
+    async fn compare_sinks(&mut self, client: &Client, file: &SiteFile) -> Result<Vec<Change>> {
+        let Some(sinks) = &file.sinks else { return Ok(Vec::new()) };
+        ensure!(sinks.len() <= MAX_SINK_COUNT, "a swarm has at most {MAX_SINK_COUNT} sinks");
+        let old_sinks = client.get_json::<SinkList>(paths::SINKS).await?.sinks;
+        let build_removal = |name: &str| {
+            let old = old_sinks.iter().find(|old| old.name == name);
+            Change {
+                subject: format!("sink {name}"),
+                old: json!(old.map(|old| SinkInfo { stream: None, ..old.clone() })),
+                new: Value::Null,
+                path: format_path(paths::SINK, &[name]),
+                body: None,
+            }
+        };
+        for (name, sink) in sinks.iter().rev() {
+            let path = format_path(paths::SINK_CHECK, &[name]);
+            if client.send_json::<SinkCheck>(Method::PUT, &path, sink).await?.is_changed {
+                let (new, body) = (json!(describe_sink(name, sink)), json!(sink).to_string());
+                self.changes
+                    .insert(0, Change { new, body: Some(body.into()), ..build_removal(name) });
+            }
+        }
+        let removed_sinks = old_sinks.iter().filter(|old| !sinks.contains_key(&old.name));
+        Ok(removed_sinks.map(|old| build_removal(&old.name)).collect())
     }
 
     /// The routes change after the deployments, unless one removes a method that a route is using.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cellswarm_api::{Route, RuleDefinition};
+use cellswarm_api::{Route, RuleDefinition, Sink};
 use cellswarm_control::parse_placement_rule;
 use cellswarm_javascript::read_module;
 use cellswarm_mqtt::validate_route;
@@ -23,12 +23,13 @@ pub struct SiteFile<Module = Bytes> {
     pub types: Option<BTreeMap<String, Module>>,
     pub routes: Option<BTreeMap<String, Route>>,
     pub placement: Option<BTreeMap<String, RuleDefinition>>,
+    pub sinks: Option<BTreeMap<String, Sink>>,
 }
 
 impl SiteFile {
     pub fn load(path: &Path, context: Option<&str>, overrides: &Variables) -> Result<Self> {
         let table = toml::from_str(&std::fs::read_to_string(path)?)?;
-        let SiteFile::<PathBuf> { time_zone, types, routes, placement } =
+        let SiteFile::<PathBuf> { time_zone, types, routes, placement, sinks } =
             expand_variables(table, context, overrides)?.try_into()?;
         time_zone.as_deref().map(find_time_zone).transpose().context("invalid time_zone")?;
         for (name, route) in routes.iter().flatten() {
@@ -36,6 +37,9 @@ impl SiteFile {
         }
         for (name, rule) in placement.iter().flatten() {
             parse_placement_rule(name, rule)?;
+        }
+        for (name, sink) in sinks.iter().flatten() {
+            cellswarm_sinks::validate_sink(name, sink)?;
         }
         let load_type = |(name, relative_path): (String, PathBuf)| {
             validate_identifier("type name", &name)?;
@@ -45,6 +49,6 @@ impl SiteFile {
             Ok((name, module.into()))
         };
         let types = types.map(|types| types.into_iter().map(load_type).collect::<Result<_>>());
-        Ok(Self { time_zone, types: types.transpose()?, routes, placement })
+        Ok(Self { time_zone, types: types.transpose()?, routes, placement, sinks })
     }
 }
