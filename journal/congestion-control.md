@@ -170,17 +170,40 @@ a baseline that starts to rise faster, and catch-ups of live writes outside the 
 Repair on 300 boards took over 120 s, where 0.5.0 took 28. Its own transfers keep a queue of up to 15 ms, and the budget fell from 5 ms on.
 The lower threshold now applies only after a loss. On 28 simulated nodes without an uplink, a repair then took about 8 s instead of 14.
 
+## Pacing was not the regression at 240,000/s
+
+One run on 300 boards at 204,000/s changed the settings of all nodes every 8 s, so that the variants met the same machines. With and without `Path::update_pacers`,
+7.6 and 7.8% were late, and under 0.01 packets per message met a limit. The cause was the [host balancer](host-balancing.md#a-capacity-that-only-fell).
+On VMs with more steal time, up to eight of a node's 299 paths had a delay at any time. So a shared delay now needs a quarter of the measured paths.
+
+## Delay that is no queue, and calls that timed out
+
+Each row adds to the previous one. The overload is four times the uplink's capacity, 16,000 calls; ranges are over two to eight seeds.
+
+| Step | +80 ms on all round trips: late | Overload: timeouts | Queue of 1 s: seeds that fail |
+| --- | --- | --- | --- |
+| None | 55% | 196 | 0 of 6 |
+| The wait for fuller packets grows slowly, decays, and ignores a standing delay | 2.6% | 162 | 2 of 6 |
+| Gossip's timeouts and rounds follow the shared delay | | | 1 of 5 |
+| One packet per 150 ms at least; a full link adds 1 to the window, not 4 | | 1 to 53 | 0 of 8 |
+| An overloaded path reports a backlog of at least 40 ms | | 0 to 9 | 2 of 8 |
+| The baseline rises five times more slowly while a queue grows | | 0 to 47 | 0 of 8 |
+| A path whose messages wait 40 ms for fuller packets reports that too | 2.5% | 0 to 18 | 0 of 14 |
+
+The last four rows also had an early copy of slow requests, which was [dropped](wake-ups-and-copies.md). The first three of those
+kept the window small until the shared delay had ended, which the last step made unnecessary. The median call in the overload took 1.6 s before, and under 0.6 s with the smaller window.
+
+- **Gossip sustained the queue of 1 s.** Probes failed after 1 s, and suspicions and refutations raised gossip from 100 to 2,500 messages per second. Counting messages by kind showed that; tuning the pacer had not.
+- **Single paths starved.** A path of 4 KB/s has few samples, so its rate fell far below its share, and its messages waited for up to 1 s.
+  With the least interval, the shallow queue had 17 to 72 late calls of 6,900 instead of 34 to 89. The limit is 69.
+- **Windows were unfair.** A node whose own paths had no backlog grew its window to 200 beside others at 12.
+- A least interval of 60 or 120 ms without the smaller window tripled the timeouts or kept them, and lost the queue of 1 s. A faster increase for a path with a backlog gained nothing.
+
 ## What remains
 
-- At 240,000 messages/s on 300 boards, three builds with pacing had 21, 11.5 and 24% late, and 0.5.0 had 6.8 and 6.9%. Their steal time was
-  8 to 11% against 5 to 6%, and they had other changes, so the cause is open. First compare one commit with and without `Path::update_pacers`.
-  Ending the wait for fuller packets as soon as a queue has gone gained only 4 ms at the p50, and failed the test with a queue of 1 s.
 - A link that drops without a queue, such as a policer, looks like random loss.
-- A sustained load of four times the uplink's capacity had a goodput of twice that capacity, but over 1% of its calls timed out
-  instead of being refused. A message that waits 1 s for its path is dropped.
+- At four times an uplink's capacity, up to 0.1% of the calls still time out, because a lost packet is repeated only after seconds.
+- Behind a queue of 10 ms at 80% use, about 0.6% of the calls are late, so an unlucky seed can exceed 1%.
 - After a blackout at 80% of the uplink's capacity, the first write to each cell also needs an election. Up to 5% of the calls are
   late until about 8 s after the boot.
-- In sweeps of seven triggers and three or four seeds, about one run in fifteen misses the criterion, with up to 1.8% late.
-- Repair is slower than it was without a budget. The last change to its threshold was not run on real processes.
 - Paths with under four packets per second are not paced. Only the window and the retry budget bound their requests.
-- Admission counts a request's payload, not its delta, so an overload of 64 KiB rewrites still ends in timeouts.

@@ -48,6 +48,11 @@ pub trait Environment: Engine {
         Vec::new()
     }
 
+    /// Counts the paths whose delay is known, with or without spare capacity.
+    fn count_measured_paths(&self) -> usize {
+        0
+    }
+
     /// Returns how long work currently waits for the CPU, the link or the disk, whichever is longest.
     fn get_queue_delay(&self) -> Duration;
 

@@ -258,8 +258,9 @@ impl Maintenance {
 fn measure_paths(context: &mut Context) {
     let Context { environment, node, now, .. } = context;
     let delays = environment.list_delayed_paths();
-    node.peers
-        .set_path_delays(delays, |peer| environment.get_peer_status(peer) == PeerStatus::Degraded);
+    node.peers.set_path_delays(delays, environment.count_measured_paths(), |peer| {
+        environment.get_peer_status(peer) == PeerStatus::Degraded
+    });
     node.background_budget.adjust_rate(*now, !node.peers.get_shared_delay().is_zero());
 }
 

@@ -13,9 +13,10 @@ use cellswarm_types::flow_control::{
     FAILED_PROBE_INTERVAL, FAILURE_TIMEOUT, HEALTH_CHECK_INTERVAL, LONG_QUEUE_DELAY, LOSS_DELAY,
     LOSS_LIFETIME, MAX_BACKOFF_STEPS, MAX_FAILURE_TIMEOUT, MAX_PATH_DELAY, MAX_PING_ROUND_TRIP,
     MAX_PROBE_PAUSE, MAX_RECOVERY_TIME, MAX_RECOVERY_TIME_PER_PEER, MAX_UNREACHABLE_PROBE_INTERVAL,
-    MIN_DELAYED_PATHS, PAUSE_PER_ANSWER_DELAY, PEER_OBSERVATION_LIFETIME, PROBE_INTERVAL,
-    RECOVERY_PROBE_DURATION, RECOVERY_TIME_OF_ALL_PEERS, ROUND_TRIP_PER_BACKOFF_STEP,
-    ROUND_TRIPS_PER_FAILURE, SUSPICION_TIMEOUT, UNREACHABLE_PROBE_INTERVAL_PER_PEER,
+    MEASURED_PATHS_PER_DELAYED_PATH, MIN_DELAYED_PATHS, PAUSE_PER_ANSWER_DELAY,
+    PEER_OBSERVATION_LIFETIME, PROBE_INTERVAL, RECOVERY_PROBE_DURATION, RECOVERY_TIME_OF_ALL_PEERS,
+    ROUND_TRIP_PER_BACKOFF_STEP, ROUND_TRIPS_PER_FAILURE, SUSPICION_TIMEOUT,
+    UNREACHABLE_PROBE_INTERVAL_PER_PEER,
 };
 use cellswarm_types::{PathDelay, RateBucket, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
@@ -123,26 +124,33 @@ impl PeerMonitor {
         self.shared_delay
     }
 
+    /// True if neither the path to `peer` nor a shared link has a queue.
+    pub fn has_spare_capacity(&self, peer: ReplicaId) -> bool {
+        self.shared_delay.is_zero() && !self.path_delays.contains_key(&peer)
+    }
+
     /// Returns the shared delay if the link is overloaded. A switch that stalls causes only a delay.
     pub fn get_overload_delay(&self) -> Duration {
         if self.has_shared_backlog { self.shared_delay } else { Duration::ZERO }
     }
 
-    /// Replaces the delayed paths. That of a peer that `is_degraded` says nothing about shared links.
+    /// Replaces the delayed ones among `measured_count` paths. That of a peer that `is_degraded` says
+    /// nothing about shared links.
     pub fn set_path_delays(
         &mut self,
         delays: Vec<(ReplicaId, PathDelay)>,
+        measured_count: usize,
         is_degraded: impl Fn(ReplicaId) -> bool,
     ) {
         self.path_delays.clear();
         self.path_delays.extend(delays);
         let peers = self.path_delays.keys().filter(|&&peer| !is_degraded(peer));
+        let min_count = MIN_DELAYED_PATHS.max(measured_count / MEASURED_PATHS_PER_DELAYED_PATH);
         let has_backlog = |peer: &&ReplicaId| self.path_delays[*peer].backlog >= LONG_QUEUE_DELAY;
-        self.has_shared_backlog = peers.clone().filter(has_backlog).count() >= MIN_DELAYED_PATHS;
+        self.has_shared_backlog = peers.clone().filter(has_backlog).count() >= min_count;
         let mut delays = Vec::from_iter(peers.map(|&peer| Reverse(self.get_path_delay(peer))));
         delays.sort_unstable();
-        self.shared_delay =
-            delays.get(MIN_DELAYED_PATHS - 1).map_or(Duration::ZERO, |delay| delay.0);
+        self.shared_delay = delays.get(min_count - 1).map_or(Duration::ZERO, |delay| delay.0);
     }
 
     fn get_failure_timeout(&self, peer: ReplicaId, now: Timestamp) -> Duration {
@@ -157,9 +165,10 @@ impl PeerMonitor {
         self.median_round_trip.max(round_trip.max(network_delay).unwrap_or_default())
     }
 
-    /// True if the round trips to most peers are long, as when this node's inbound link is full.
+    /// True if the network makes the round trips to most peers long, as when this node's inbound link is
+    /// full. Pings alone would also count the waits for both CPUs.
     pub fn is_congested(&self) -> bool {
-        self.backoff_steps > 0
+        self.backoff_steps > 0 && !self.shared_delay.is_zero()
     }
 
     /// True for a short time after many peers have returned. Work that no answer needs should wait.
@@ -390,6 +399,20 @@ mod tests {
             }
             assert_eq!(monitor.is_recovering(now), expected);
             assert!(!monitor.is_recovering(now + MAX_RECOVERY_TIME));
+        }
+    }
+
+    #[test]
+    fn a_few_delayed_paths_among_hundreds_are_no_shared_link() {
+        let delay = PathDelay { network: LONG_QUEUE_DELAY, backlog: Duration::ZERO };
+        for (delayed_count, measured_count, expected) in
+            [(2, 2, false), (3, 12, true), (30, 299, false), (150, 299, true)]
+        {
+            let mut monitor = create_monitor(&[90; 3]);
+            let delays = (0..delayed_count).map(|peer| (ReplicaId(peer), delay)).collect();
+            monitor.set_path_delays(delays, measured_count, |_| false);
+            assert_eq!(monitor.get_shared_delay() == LONG_QUEUE_DELAY, expected);
+            assert_eq!(monitor.is_congested(), expected);
         }
     }
 

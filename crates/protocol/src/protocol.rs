@@ -308,6 +308,11 @@ impl Protocol {
         self.settings.value_cache_bytes = value_cache_bytes;
     }
 
+    /// Returns what a link that several paths share adds to their round trips.
+    pub fn get_shared_delay(&self) -> Duration {
+        self.node.peers.get_shared_delay()
+    }
+
     /// Reports whether the node's link has recently been full.
     pub fn set_link_saturation(&mut self, is_saturated: bool) {
         self.node.is_link_saturated = is_saturated;

@@ -184,6 +184,10 @@ impl<E: Engine> Environment for Context<E> {
         self.transport.list_delayed_paths(self.local.now)
     }
 
+    fn count_measured_paths(&self) -> usize {
+        self.transport.count_measured_paths()
+    }
+
     fn get_queue_delay(&self) -> Duration {
         let mut link_delay = self.transport.get_live_queue_delay(self.local.now);
         if !link_delay.is_zero() {

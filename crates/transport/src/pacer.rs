@@ -8,9 +8,11 @@
 use std::time::Duration;
 
 use cellswarm_types::flow_control::{
-    MAX_MESSAGE_AGE, MIN_PACING_RATE, PACING_BURST, PACING_LIFETIME,
+    LONG_QUEUE_DELAY, MAX_PACKET_INTERVAL, MIN_PACING_RATE, PACING_BURST, PACING_LIFETIME,
 };
 use cellswarm_types::{RateBucket, Timestamp};
+
+use crate::MAX_DATAGRAM_BYTES;
 
 /// The time constant of the average of the sent rate.
 const SENT_RATE_SECONDS: f32 = 0.25;
@@ -26,6 +28,13 @@ const BACKLOG_BYTES: usize = 2000;
 const INCREASE_ACCELERATION: f32 = 1.0;
 /// A limit ends at this multiple of the sent rate.
 const UNUSED_RATE_FACTOR: f32 = 8.0;
+/// The wait for fuller packets grows by this fraction of the time for which a long queue has lasted. So
+/// a stall of a switch or of a peer, whose packets then arrive together, causes almost none.
+const WAIT_PER_QUEUE_DURATION: f32 = 0.25;
+/// One report shows that the queue has lasted for at most this long.
+const MAX_OBSERVED_SECONDS: f32 = 0.25;
+/// The time constant with which that wait ends.
+const WAIT_DECAY_SECONDS: f32 = 0.5;
 
 /// What a report says about the path.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,6 +60,7 @@ pub struct Pacer {
     max_rate: Option<f32>,
     bucket: RateBucket,
     sent_rate: f32,
+    /// The longest wait for a fuller packet, while there is no overload.
     max_wait: Duration,
     overload_end: Timestamp,
     /// Since `updated_at`.
@@ -75,19 +85,27 @@ impl Pacer {
         now + self.bucket.get_debt(now).saturating_sub(PACING_BURST)
     }
 
-    /// Returns how long a message would wait behind `queued_bytes`, during an overload.
+    /// Returns how long a foreground message would wait behind `queued_bytes`. That is at least
+    /// [`LONG_QUEUE_DELAY`] while the path is overloaded or has had a long queue for long, and else zero.
     pub fn estimate_wait(&self, now: Timestamp, queued_bytes: usize) -> Duration {
-        let rate = self.get_max_rate(now).filter(|_| self.is_overloaded(now));
-        rate.map_or(Duration::ZERO, |rate| {
-            self.get_send_time(now) - now + Duration::from_secs_f32(queued_bytes as f32 / rate)
-        })
+        match self.get_max_rate(now) {
+            Some(rate) if self.is_overloaded(now) => {
+                let min_rate = MAX_DATAGRAM_BYTES as f32 / MAX_PACKET_INTERVAL.as_secs_f32();
+                let duration = Duration::from_secs_f32(queued_bytes as f32 / rate.max(min_rate));
+                LONG_QUEUE_DELAY.max(self.get_send_time(now) - now + duration)
+            }
+            Some(_) if self.max_wait >= LONG_QUEUE_DELAY => LONG_QUEUE_DELAY,
+            _ => Duration::ZERO,
+        }
     }
 
-    pub fn record_bytes(&mut self, now: Timestamp, byte_count: usize) {
+    /// The next packet may follow after at most `max_interval`.
+    pub fn record_bytes(&mut self, now: Timestamp, byte_count: usize, max_interval: Duration) {
         self.sent_bytes = self.sent_bytes.saturating_add(byte_count as u32);
         let Some(rate) = self.get_max_rate(now) else { return };
         // Probes are sent regardless of the debt, and must not exclude all other messages.
-        let max_wait = if self.is_overloaded(now) { MAX_MESSAGE_AGE } else { self.max_wait };
+        let max_wait =
+            if self.is_overloaded(now) { max_interval } else { max_interval.min(self.max_wait) };
         let max_cost = (max_wait + PACING_BURST).saturating_sub(self.bucket.get_debt(now));
         self.bucket
             .charge_cost(now, max_cost.min(Duration::from_secs_f32(byte_count as f32 / rate)));
@@ -116,7 +134,10 @@ impl Pacer {
             self.overload_end = now + OVERLOAD_DURATION;
         }
         if let Signal::LongQueue { max_wait, .. } = signal {
-            self.max_wait = max_wait;
+            let increase = seconds.min(MAX_OBSERVED_SECONDS) * WAIT_PER_QUEUE_DURATION;
+            self.max_wait = max_wait.min(self.max_wait + Duration::from_secs_f32(increase));
+        } else if !self.is_overloaded(now) && !self.max_wait.is_zero() {
+            self.max_wait = self.max_wait.div_f32(1.0 + seconds / WAIT_DECAY_SECONDS);
         }
         if let Signal::LongQueue { factor, .. } | Signal::Overload { factor } = signal {
             let is_onset = self.is_overloaded(now) && !was_overloaded;

@@ -4,15 +4,16 @@
 //! either node's CPU.
 //!
 //! Loss alone is no sign of congestion, because links lose packets at random, and neither is a delay
-//! that the path always has. A short queue limits background traffic. A long queue, or loss behind
-//! any queue, limits all traffic but probes. See journal/congestion-control.md.
+//! that the path always has. A short queue limits background traffic. A long queue that has lasted
+//! and is no standing delay, or loss behind any queue, limits all traffic but probes.
+//! See journal/congestion-control.md.
 
 use std::time::Duration;
 
 use cellswarm_types::flow_control::{
-    CONGESTION_LOSS_RATIO, LONG_QUEUE_DELAY, MAX_MESSAGE_AGE, MIN_CONGESTION_DELAY,
-    OVERLOAD_QUEUE_DELAY, PATH_OBSERVATION_LIFETIME, REPORT_INTERVAL, RESUMPTION_QUEUE_DELAY,
-    SHORT_QUEUE_DELAY, SPARE_CAPACITY_DELAY,
+    CONGESTION_LOSS_RATIO, LONG_QUEUE_DELAY, MAX_MESSAGE_AGE, MAX_PACKET_INTERVAL,
+    MIN_CONGESTION_DELAY, OVERLOAD_QUEUE_DELAY, PATH_OBSERVATION_LIFETIME, REPORT_INTERVAL,
+    RESUMPTION_QUEUE_DELAY, SHORT_QUEUE_DELAY, SPARE_CAPACITY_DELAY,
 };
 use cellswarm_types::{PathDelay, Priority, Timestamp};
 
@@ -43,9 +44,14 @@ const BASELINE_FACTOR: f32 = 2.0;
 /// The baseline moves this fraction of the way to a higher round trip per second, to follow a change
 /// of the route.
 const BASELINE_DRIFT: f32 = 0.03;
+/// The same while the queue delay exceeds the standing delay, which a route's delay does not.
+const CONGESTED_BASELINE_DRIFT: f32 = 0.006;
+/// The standing delay moves this fraction of the way to a longer queue delay per second.
+const STANDING_DELAY_DRIFT: f32 = 0.5;
 /// The first samples may be from a full queue, as after a blackout. So the baseline starts at zero,
 /// with this drift.
 const INITIAL_BASELINE_DRIFT: f32 = 0.3;
+const INITIAL_BASELINE_SECONDS: f32 = 5.0;
 /// A decrease removes the loss ratio, and this fraction per second of queue delay, within these bounds.
 const DECREASE_PER_SECOND: f32 = 0.5;
 const MIN_DECREASE_FACTOR: f32 = 0.3;
@@ -60,6 +66,9 @@ struct RoundTrip {
     smoothed: f32,
     /// The minimum of `smoothed`, which therefore includes the path's usual jitter.
     baseline: f32,
+    /// The part of the queue delay that has lately neither grown nor drained. Fewer packets have not
+    /// shortened it, so it is a longer route or the window of another sender.
+    standing_delay: f32,
     latest: f32,
     /// The lesser of the last two samples.
     persistent: f32,
@@ -67,11 +76,17 @@ struct RoundTrip {
     measured_seconds: f32,
 }
 
+/// Returns `sample` if it is lower than `minimum`, and else moves `fraction` of the way to it.
+fn follow_minimum(minimum: f32, sample: f32, fraction: f32) -> f32 {
+    sample.min(minimum + (sample - minimum) * fraction)
+}
+
 impl RoundTrip {
     fn new(now: Timestamp, sample: f32) -> Self {
         Self {
             smoothed: sample,
             baseline: 0.0,
+            standing_delay: 0.0,
             measured_seconds: 0.0,
             latest: sample,
             persistent: sample,
@@ -82,11 +97,26 @@ impl RoundTrip {
     fn record_sample(&mut self, now: Timestamp, sample: f32) {
         let seconds = (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f32();
         self.smoothed += DELAY_WEIGHT * (sample - self.smoothed);
-        self.measured_seconds += seconds.min(1.0);
-        let rate = BASELINE_DRIFT.max(INITIAL_BASELINE_DRIFT / (1.0 + self.measured_seconds));
-        let drift = (self.smoothed - self.baseline) * rate * seconds.min(1.0);
-        self.baseline = self.smoothed.min(self.baseline + drift);
+        let seconds = seconds.min(1.0);
+        self.measured_seconds += seconds;
+        let is_growing =
+            self.get_mean_queue_delay() - self.standing_delay > SHORT_QUEUE_DELAY.as_secs_f32();
+        let rate = if is_growing && self.measured_seconds > INITIAL_BASELINE_SECONDS {
+            CONGESTED_BASELINE_DRIFT
+        } else {
+            BASELINE_DRIFT.max(INITIAL_BASELINE_DRIFT / (1.0 + self.measured_seconds))
+        };
+        self.baseline = follow_minimum(self.baseline, self.smoothed, rate * seconds);
+        self.standing_delay = follow_minimum(
+            self.standing_delay,
+            self.get_mean_queue_delay(),
+            STANDING_DELAY_DRIFT * seconds,
+        );
         (self.latest, self.persistent) = (sample, sample.min(self.latest));
+    }
+
+    fn get_mean_queue_delay(&self) -> f32 {
+        (self.smoothed - BASELINE_FACTOR * self.baseline).max(0.0)
     }
 
     /// Returns the current delay that neither the route nor its jitter explains.
@@ -100,6 +130,31 @@ impl RoundTrip {
 pub struct QueuedBytes {
     pub foreground: usize,
     pub background: usize,
+}
+
+/// Counts the paths that have had a sample of their round trip, per [`PATH_OBSERVATION_LIFETIME`].
+#[derive(Default)]
+pub struct MeasuredPaths {
+    period_start: Timestamp,
+    /// In the current period, and in the previous one.
+    counts: [usize; 2],
+}
+
+impl MeasuredPaths {
+    /// Records a sample at `time`, of a path whose previous one was at `previous_time`.
+    pub fn record_sample(&mut self, time: Timestamp, previous_time: Option<Timestamp>) {
+        let age = time - self.period_start;
+        if age >= PATH_OBSERVATION_LIFETIME {
+            let previous_count =
+                if age < 2 * PATH_OBSERVATION_LIFETIME { self.counts[0] } else { 0 };
+            (self.period_start, self.counts) = (time, [0, previous_count]);
+        }
+        self.counts[0] += usize::from(previous_time < Some(self.period_start));
+    }
+
+    pub fn count_paths(&self) -> usize {
+        self.counts[0].max(self.counts[1])
+    }
 }
 
 #[derive(Default)]
@@ -159,8 +214,8 @@ impl Path {
         let byte_count = datagram_bytes + LINK_OVERHEAD_BYTES;
         (self.sent_at, self.sent_count) = (now, self.sent_count.saturating_add(1));
         match priority {
-            Priority::Background => self.background.record_bytes(now, byte_count),
-            _ => self.foreground.record_bytes(now, byte_count),
+            Priority::Background => self.background.record_bytes(now, byte_count, MAX_MESSAGE_AGE),
+            _ => self.foreground.record_bytes(now, byte_count, MAX_PACKET_INTERVAL),
         }
     }
 
@@ -241,10 +296,13 @@ impl Path {
         };
         let factor = (1.0 - self.loss_ratio - queue_delay.as_secs_f32() * decrease)
             .clamp(min_factor, MAX_DECREASE_FACTOR);
+        let may_be_route = !is_resuming && self.loss_ratio < CONGESTION_LOSS_RATIO / 2.0;
+        let route_delay = if may_be_route { round_trip.standing_delay } else { 0.0 };
+        let long_delay = LONG_QUEUE_DELAY + Duration::from_secs_f32(route_delay);
         let foreground = match queue_delay {
             delay if delay >= SHORT_QUEUE_DELAY && is_draining => Signal::ShortQueue,
             _ if is_overloaded => Signal::Overload { factor },
-            delay if delay >= LONG_QUEUE_DELAY => Signal::LongQueue { factor, max_wait: delay },
+            delay if delay >= long_delay => Signal::LongQueue { factor, max_wait: delay },
             delay if delay >= SHORT_QUEUE_DELAY => Signal::ShortQueue,
             _ => Signal::Clear,
         };
@@ -260,6 +318,10 @@ impl Path {
 
     fn get_remote(&self, now: Timestamp) -> Option<(Report, u16, Timestamp)> {
         self.remote.filter(|&(.., time)| now - time < PATH_OBSERVATION_LIFETIME)
+    }
+
+    pub fn get_measurement_time(&self) -> Option<Timestamp> {
+        self.round_trip.map(|round_trip| round_trip.measured_at)
     }
 
     fn get_round_trip(&self, now: Timestamp) -> Option<RoundTrip> {

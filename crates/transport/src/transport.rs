@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::message_queue::BatchPool;
+use crate::path::MeasuredPaths;
 use crate::peer::Peer;
 use crate::quota::TransferMemory;
 use crate::reassembly::ReassemblyResources;
@@ -60,6 +61,7 @@ pub struct Transport {
     peers: FxHashMap<ReplicaId, Box<Peer>>,
     /// The peers whose path had a delay at its last report.
     delayed_peers: BTreeSet<ReplicaId>,
+    measured_paths: MeasuredPaths,
     session_table: SessionTable,
     initiators: FxHashMap<HandshakeId, Box<Initiator>>,
     scheduler: Scheduler,
@@ -86,6 +88,7 @@ impl Transport {
             watermark: 0,
             peers: FxHashMap::default(),
             delayed_peers: BTreeSet::new(),
+            measured_paths: MeasuredPaths::default(),
             session_table: SessionTable::default(),
             initiators: FxHashMap::default(),
             scheduler: Scheduler::default(),
@@ -166,6 +169,11 @@ impl Transport {
             delay.is_some()
         });
         paths
+    }
+
+    /// Counts the paths that are busy enough for [`Self::list_delayed_paths`] to know their delay.
+    pub fn count_measured_paths(&self) -> usize {
+        self.measured_paths.count_paths()
     }
 
     pub fn get_statistics(&self) -> Statistics {

@@ -24,6 +24,9 @@ pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(400);
 pub const RESUMPTION_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// In bytes per second, for each peer and for each of foreground and background traffic.
 pub const MIN_PACING_RATE: f32 = 1500.0;
+/// However low its rate, a path carries a foreground packet this often. A longer wait would only cause
+/// retransmissions, so the ingresses' windows limit the traffic below that.
+pub const MAX_PACKET_INTERVAL: Duration = Duration::from_millis(150);
 /// How far packets may run ahead of their rate.
 pub const PACING_BURST: Duration = Duration::from_millis(20);
 /// A limit ends after this long without a report.
@@ -34,6 +37,8 @@ pub const MAX_MESSAGE_AGE: Duration = Duration::from_secs(1);
 pub const MAX_PATH_DELAY: Duration = Duration::from_millis(600);
 /// From this many paths without spare capacity on, the cause is taken to be a shared link.
 pub const MIN_DELAYED_PATHS: usize = 3;
+/// They must also be one in this many measured paths, because among hundreds a few are always delayed.
+pub const MEASURED_PATHS_PER_DELAYED_PATH: usize = 4;
 
 // Background work
 
@@ -95,6 +100,8 @@ pub const CONGESTION_MEMORY: Duration = Duration::from_millis(400);
 
 /// Added in each congested interval. It keeps a floor of 32 when the window is not the cause.
 pub const CONGESTED_WINDOW_INCREMENT: u32 = 4;
+/// The same while a shared link is overloaded. Each request in flight then lengthens a path's backlog.
+pub const FULL_LINK_WINDOW_INCREMENT: u32 = 1;
 /// The fraction that an interval removes at an infinite delay. At twice the target it is half.
 pub const MAX_WINDOW_DECREASE: f32 = 0.125;
 pub const INITIAL_WINDOW_SIZE: u32 = 64;
@@ -273,6 +280,8 @@ assert_ascending!(
 const _: () = assert!(
     1520.0 / MIN_PACING_RATE <= (MAX_MESSAGE_AGE.as_secs_f32() + PACING_BURST.as_secs_f32())
 );
+// One wait for a path does not make a request slow.
+assert_ascending!(LONG_QUEUE_DELAY, MAX_PACKET_INTERVAL, MAX_RETRANSMISSION_TIMEOUT);
 // One lost ping raises no suspicion, and a suspicion precedes a failure.
 assert_ascending!(PROBE_INTERVAL, SUSPICION_TIMEOUT, FAILURE_TIMEOUT, MAX_FAILURE_TIMEOUT);
 // A peer keeps its state between two pings.

@@ -83,7 +83,7 @@ impl Membership {
     }
 
     pub(super) fn send_broadcast_round(&mut self) {
-        self.broadcasts.next_round_time = self.now + ROUND_INTERVAL;
+        self.broadcasts.next_round_time = self.now + ROUND_INTERVAL + self.probes.link_delay;
         self.broadcasts.header_round_count = self.broadcasts.header_round_count.saturating_sub(1);
         let updates = self.take_round_updates();
         let mut peers = self.sample_peers(RANDOM_PEERS_PER_ROUND);

@@ -63,6 +63,8 @@ pub(super) struct ProbeState {
     last_ack_time: Option<Timestamp>,
     hint_count: u32,
     has_late_probe: bool,
+    /// What a full link adds to the round trips.
+    pub link_delay: Duration,
 }
 
 impl ProbeState {
@@ -89,6 +91,12 @@ impl Membership {
         if self.probes.hint_count < MAX_HINTS && self.start_probe(peer) {
             self.probes.hint_count += 1;
         }
+    }
+
+    /// Slows probes and broadcasts while a full link adds `delay` to the round trips. Otherwise false
+    /// suspicions and their refutations would keep it full.
+    pub fn set_link_delay(&mut self, delay: Duration) {
+        self.probes.link_delay = delay;
     }
 
     /// Returns true if a probe has had a late acknowledgement or none since the last call.
@@ -149,6 +157,9 @@ impl Membership {
         });
         for (target, step) in steps {
             self.probes.has_late_probe |= matches!(step, ProbeStep::Retry);
+            if let Some(probe) = self.probes.pending.get_mut(&target) {
+                probe.deadline = probe.deadline + self.probes.link_delay;
+            }
             match step {
                 ProbeStep::FirstAttempt => self.send_pings(target, 0),
                 ProbeStep::Retry => self.send_pings(target, 1),
@@ -200,7 +211,9 @@ impl Membership {
 
     pub(super) fn handle_ack(&mut self, target: ReplicaId, requester: Option<ReplicaId>) {
         self.probes.last_ack_time = Some(self.now);
-        let is_late = |probe: &Probe| self.now + ATTEMPT_TIMEOUT > probe.deadline + LATE_ACK_DELAY;
+        let is_late = |probe: &Probe| {
+            self.now + ATTEMPT_TIMEOUT + self.probes.link_delay > probe.deadline + LATE_ACK_DELAY
+        };
         self.probes.has_late_probe |= self.probes.pending.get(&target).is_some_and(is_late);
         self.catalog_version_state.confirmed_at = Some(self.catalog_version_state.last_ping_time);
         self.probes.cancel_probe(target);

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use cellswarm_types::flow_control::{
-    ANSWERS_PER_SAMPLE, CONGESTED_WINDOW_INCREMENT, CONTROL_INTERVAL, INITIAL_WINDOW_SIZE,
-    MAX_SAMPLE_INTERVALS, MAX_WINDOW_DECREASE, MIN_CONGESTED_HOSTS, MIN_WINDOW_SIZE,
-    SLOW_GROWTH_INTERVALS, TARGET_DELAY,
+    ANSWERS_PER_SAMPLE, CONGESTED_WINDOW_INCREMENT, CONTROL_INTERVAL, FULL_LINK_WINDOW_INCREMENT,
+    INITIAL_WINDOW_SIZE, MAX_SAMPLE_INTERVALS, MAX_WINDOW_DECREASE, MIN_CONGESTED_HOSTS,
+    MIN_WINDOW_SIZE, SLOW_GROWTH_INTERVALS, TARGET_DELAY,
 };
 use cellswarm_types::{ReplicaId, Timestamp};
 
@@ -103,16 +103,20 @@ impl Window {
         let used_size = self.in_flight_cost.min(self.size);
         let congested_hosts = self.sample.finish_interval();
         let are_hosts_congested = congested_hosts != CongestedHosts::Few;
+        let is_link_full = path_delay > 4 * TARGET_DELAY;
         let delay = load
             .is_congested()
             .then(|| load.get_delay())
-            .or((path_delay > 4 * TARGET_DELAY).then_some(path_delay / 4))
+            .or(is_link_full.then_some(path_delay / 4))
             .or(are_hosts_congested.then_some(TARGET_DELAY * 3 / 2));
         self.size = if let Some(delay) = delay {
             self.slow_growth_end = now + CONTROL_INTERVAL * SLOW_GROWTH_INTERVALS;
             let decrease = MAX_WINDOW_DECREASE * (1.0 - TARGET_DELAY.div_duration_f32(delay));
-            let increment =
-                if congested_hosts == CongestedHosts::All { 0 } else { CONGESTED_WINDOW_INCREMENT };
+            let increment = match congested_hosts {
+                CongestedHosts::All => 0,
+                _ if is_link_full => FULL_LINK_WINDOW_INCREMENT,
+                _ => CONGESTED_WINDOW_INCREMENT,
+            };
             self.size
                 .min((self.size as f32 * (1.0 - decrease)) as u32 + increment)
                 .max(MIN_WINDOW_SIZE)

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cellswarm_membership::{Destination, Transmit};
+use cellswarm_protocol::Protocol;
 use cellswarm_transport::{Event as TransportEvent, HandshakeError};
 use cellswarm_types::{CellId, Engine, Priority, Timestamp};
 
@@ -45,6 +46,9 @@ impl<E: Engine> Runtime<E> {
             self.handle_transport_event(event);
         }
         let Context { local, membership, has_member_table, events, .. } = &mut self.context;
+        membership.set_link_delay(
+            self.protocol.as_ref().map_or(Duration::ZERO, Protocol::get_shared_delay),
+        );
         let next_time = membership.advance(local.now);
         let first_member_count = self.genesis.record.as_ref().map(|genesis| genesis.members.len());
         *has_member_table |= membership.has_synchronized()

@@ -204,7 +204,11 @@ impl Transport {
                     }
                 }
                 Ok(Frame::Report(report)) if is_newest => {
+                    let previous_time = peer.path.get_measurement_time();
                     peer.handle_report(arrival.time, report);
+                    if peer.path.get_measurement_time() != previous_time {
+                        self.measured_paths.record_sample(arrival.time, previous_time);
+                    }
                     if peer.get_path_delay(now).is_some() {
                         self.delayed_peers.insert(id);
                     }

@@ -410,15 +410,14 @@ fn known_issue_extreme_degradation_delays_calls_for_over_5_s() {
     assert!(worst < SECOND, "known issue: a call took {worst:?}");
 }
 
-/// Each round trip grows by 80 ms. A call needs two of them.
+/// Each round trip grows by 80 ms. A call needs two of them, so the 2% that lose a packet are late.
 #[test]
-#[should_panic(expected = "known issue: late calls")]
-fn known_issue_longer_route_counts_as_congestion() {
+fn longer_route_is_no_congestion() {
     let nodes = Vec::from_iter(0..7);
     let durations = measure_calls_after_link_delay(&nodes, to_duration(20)..to_duration(21));
     let late_count = durations.iter().filter(|&&duration| duration > MAX_P99_LATENCY).count();
     let call_count = durations.len();
-    assert!(late_count < call_count / 10, "known issue: late calls: {late_count} of {call_count}");
+    assert!(late_count < call_count / 25, "{late_count} of {call_count} calls were late");
 }
 
 fn check_slow_disks(node_count: usize, slow_count: usize, sync_ms: u64) {

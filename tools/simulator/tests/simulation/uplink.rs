@@ -134,3 +134,42 @@ fn repair_uses_only_what_live_traffic_leaves() {
     intervals.iter().for_each(|interval| assert_p99_latency(&site.simulation, interval));
     site.simulation.verify_run();
 }
+
+#[test]
+fn refuses_the_calls_beyond_the_capacity_of_the_uplink() {
+    const DURATION_SECONDS: u32 = 7;
+    let (mut site, _) = create_site(DEEP_QUEUE);
+    site.run_load(4 * CAPACITY, 3 * SECOND);
+    let interval = site.run_load(4 * CAPACITY, DURATION_SECONDS * SECOND);
+    site.simulation.run_liveness_phase();
+    let goodput = count_acknowledgements(&site.simulation, &interval) as u32 / DURATION_SECONDS;
+    assert!(goodput >= CAPACITY, "a goodput of {goodput}/s");
+    let attempts = list_attempts(&site.simulation, &interval);
+    let timeout_count = attempts.iter().filter(|attempt| attempt.outcome == UNAVAILABLE).count();
+    assert!(timeout_count * 500 < attempts.len(), "{timeout_count} of {} calls", attempts.len());
+    site.simulation.verify_run();
+}
+
+/// A stalled switch delays packets like a queue, but fewer packets would not shorten that delay.
+#[test]
+fn stalls_of_a_switch_slow_down_no_sender() {
+    let mut site = Site::new(Site::create_parameters(NODE_COUNT), 100 * NODE_COUNT);
+    site.run_load(4 * RATE, 2 * SECOND);
+    let usual_intervals = [site.run_load(4 * RATE, SECOND)];
+    let intervals = [(); 12].map(|()| {
+        site.simulation.set_partition(&site.list_first_half(), LinkState::Buffering);
+        site.run_load(4 * RATE, SECOND / 12);
+        site.simulation.heal_network();
+        site.run_load(4 * RATE, SECOND / 10);
+        site.run_load(4 * RATE, SECOND / 6)
+    });
+    site.simulation.run_liveness_phase();
+    let [usual, actual] = [&usual_intervals[..], &intervals].map(|intervals| {
+        let attempts = intervals.iter().flat_map(|range| list_attempts(&site.simulation, range));
+        let mut durations = Vec::from_iter(attempts.map(|call| call.end_time - call.start_time));
+        durations.sort_unstable();
+        durations[durations.len() * 3 / 4]
+    });
+    assert!(actual < usual * 9 / 8, "calls between stalls took {actual:?} instead of {usual:?}");
+    site.simulation.verify_run();
+}
