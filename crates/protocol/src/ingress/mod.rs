@@ -119,6 +119,8 @@ struct PendingRequest {
     /// A request may exceed the retry budget once, to leave a failed node.
     has_exceeded_budget: bool,
     was_retried: bool,
+    /// True until the first timeout, if a ping has left together with the first copy.
+    shares_packet_with_ping: bool,
     /// True if a node that should be a replica has no record of the cell.
     is_record_missing: bool,
     /// True if a node has no room for a replica of the cell, which must therefore not be created.
@@ -262,6 +264,7 @@ impl Ingress {
             open_copy_count: 0,
             has_exceeded_budget: false,
             was_retried: false,
+            shares_packet_with_ping: false,
             is_record_missing: false,
             is_target_full: false,
             credit_delay: Duration::ZERO,

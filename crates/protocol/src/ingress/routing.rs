@@ -192,6 +192,8 @@ impl Ingress {
                 && !context.node.peers.has_answered_recently(destination, now)
             {
                 context.probe_peer(destination);
+                pending.shares_packet_with_ping = pending.open_copy_count == 0
+                    && get_request_cost(&pending.submission.request) == 1;
             }
             send_copy(context, pending, counter, destination, uses_proxy);
         }
@@ -247,6 +249,13 @@ impl Ingress {
             charge_retries(&mut self.retry_budget, now, sends_copy.into());
         }
         if let Some(destination) = pending.destination {
+            // The pong is overdue, so the request was probably lost too. A copy joins the next ping.
+            if std::mem::take(&mut pending.shares_packet_with_ping)
+                && context.node.peers.is_awaiting_answer(destination, now)
+                && context.node.peers.has_spare_capacity(destination)
+            {
+                pending.resend_at = now;
+            }
             if pending.resend_at <= now || context.node.peers.is_awaiting_answer(destination, now) {
                 context.probe_peer(destination);
             }

@@ -125,3 +125,24 @@ fn large_request_is_admitted_while_small_ones_always_wait() {
     let result = cluster.nodes[INGRESS].environment.results.remove(&request_id);
     assert_eq!(result.map(get_text), Some(Ok(String::new())));
 }
+
+#[test]
+fn request_that_is_lost_with_its_ping_is_repeated_with_the_next_ping() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    // Slow syncs raise the retransmission timeout above 100 ms.
+    for _ in 0..60 {
+        cluster.nodes.iter_mut().for_each(|node| node.is_syncing = false);
+        let request = cluster.submit_request(INGRESS, create_call(CELL, "append", ""));
+        cluster.run_for(120);
+        cluster.nodes.iter_mut().for_each(|node| node.is_syncing = true);
+        cluster.wait_for_result(request).unwrap();
+    }
+    cluster.run_for(2000);
+    cluster.isolate_nodes(&[INGRESS]);
+    let (_, request_id) = cluster.submit_request(INGRESS, create_call(CELL, "append", "b"));
+    cluster.run_for(10);
+    cluster.isolate_nodes(&[]);
+    cluster.run_for(40);
+    let result = cluster.nodes[INGRESS].environment.results.get(&request_id).cloned();
+    assert_eq!(result.map(get_text), Some(Ok("ab".to_owned())));
+}
