@@ -55,7 +55,15 @@ fn main() {
             Workload { has_varying_key: true, batch_size: 32, ..base },
         ),
         ("Range edits, 32 per batch", Workload { is_range_edit: true, batch_size: 32, ..base }),
+        ("4 small types in turn", Workload { extra_type_count: 3, ..reading }),
+        ("20 small types in turn", Workload { extra_type_count: 19, ..reading }),
+        ("200 small types in turn", Workload { extra_type_count: 199, ..reading }),
+        (
+            "200 small types after a pause",
+            Workload { extra_type_count: 199, pause: PAUSE, ..reading },
+        ),
         ("With 150 KB of top-level code", Workload { extra_type_count: 0, ..site }),
+        ("That type and one other in turn", Workload { extra_type_count: 1, ..site }),
         ("That type and 19 others in turn", site),
         ("The same at 400 runs/s", Workload { pause: Duration::from_micros(2500), ..site }),
     ] {
@@ -136,7 +144,7 @@ fn measure_workload(workload: Workload) -> String {
         }
         duration / batch_size as u32
     };
-    (0..100).for_each(|index| _ = time_run(index));
+    (0..100 + workload.extra_type_count).for_each(|index| _ = time_run(index));
     let processes: Vec<_> = list_children().chain(["/proc/self".into()]).collect();
     let (start_cpu_ns, start_time) = (read_cpu_nanoseconds(&processes), Instant::now());
     let mut samples: Vec<_> =
@@ -146,8 +154,11 @@ fn measure_workload(workload: Workload) -> String {
         / (samples.len() * batch_size) as f64;
     samples.sort();
     let median_us = samples[samples.len() / 2].as_secs_f64() * 1e6;
-    let memory_kib: u64 =
-        list_children().filter_map(|path| read_status_field(&path, "RssAnon:")).sum();
+    let memory_kib: u64 = list_children()
+        .filter_map(|path| {
+            Some(read_status_field(&path, "VmRSS:")? - read_status_field(&path, "RssFile:")?)
+        })
+        .sum();
     format!("{median_us:.1} | {cpu_us:.1} | {memory_kib}")
 }
 

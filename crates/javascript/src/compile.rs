@@ -15,6 +15,7 @@ use crate::image_hints::ImageHints;
 use crate::modules::{CompiledFile, EmptyImports, format_module_name};
 use crate::payload_type::{PayloadTypes, extract_payload_types};
 use crate::sandbox::{Sandbox, create_runtime};
+use crate::shared_runtime::SharedRuntime;
 use crate::transpile::{FunctionMap, TranspiledSource, normalize_source, transpile_source};
 
 /// In order of evaluation. The last module returns the `Cell`.
@@ -37,23 +38,33 @@ pub struct ScriptCode {
     pub hints: ImageHints,
 }
 
-/// The bytecode of each prelude module.
-pub type Prelude = Vec<Vec<u8>>;
+pub struct Prelude {
+    /// The bytecode of each module.
+    pub modules: Vec<Vec<u8>>,
+    /// As [`ImageHints::member_names`].
+    pub member_names: Vec<String>,
+}
 
 pub fn compile_prelude() -> Result<Prelude, String> {
-    PRELUDE_SOURCES
-        .iter()
-        .map(|(name, source)| compile_module(name, source, &SourceMap::new()))
-        .collect()
+    let mut hints = ImageHints::default();
+    let modules = PRELUDE_SOURCES.iter().map(|(name, source)| {
+        hints.add_member_names(source);
+        compile_module(name, source, &SourceMap::new())
+    });
+    let modules = modules.collect::<Result<_, _>>()?;
+    Ok(Prelude { modules, member_names: hints.member_names.into_iter().collect() })
 }
 
 /// Compiles `source`, and evaluates it to list its exports.
-pub fn compile_script(source: &str, prelude: &Prelude) -> Result<CompiledScript, CellError> {
+pub fn compile_script(
+    source: &str,
+    runtime: &'static SharedRuntime,
+) -> Result<CompiledScript, CellError> {
     let mut files = decode_bundle(source).map_err(create_module_error)?;
     files.iter_mut().for_each(normalize_source);
     let mut code = compile_files(&files).map_err(create_module_error)?;
     let (mut description, positions) =
-        Sandbox::load_module(prelude, &codec::encode(&code), CalendarTime::default().zone)
+        Sandbox::load_module(runtime, &codec::encode(&code), CalendarTime::default().zone)
             .map_err(|failure| create_module_error(failure.error.message))?
             .describe_exports();
     code.payload_types = describe_payloads(&files, &mut description.methods, &positions);
@@ -99,7 +110,6 @@ pub fn compile_files_from(files: &[SourceFile], entry_index: usize) -> Result<Sc
     let mut compiled_files: Vec<_> = files.iter().map(|_| CompiledFile::default()).collect();
     let (mut map, mut pending_indexes) = (SourceMap::new(), vec![entry_index]);
     let mut hints = ImageHints::default();
-    PRELUDE_SOURCES.iter().for_each(|(_, source)| hints.add_member_names(source));
     while let Some(index) = pending_indexes.pop() {
         if map.contains_key(&index) {
             continue;

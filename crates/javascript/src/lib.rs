@@ -25,6 +25,7 @@ mod raw;
 mod remote_transaction;
 mod required_modules;
 mod sandbox;
+mod shared_runtime;
 mod state_cache;
 mod test_runner;
 mod transpile;

@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
 use std::ptr::{NonNull, null_mut};
 
-use rquickjs::{Ctx, Exception, Persistent, Value, qjs};
+use rquickjs::{Ctx, Exception, Value, qjs};
 
 /// An exception is pending in the context.
 #[derive(Debug)]
@@ -382,15 +382,23 @@ impl Drop for RawValue<'_> {
     }
 }
 
-/// A value that is kept across runs. It must be dropped before its context.
+/// A value that is kept across runs. Its reference is never released.
 pub struct ImageValue {
     value: qjs::JSValue,
-    _owner: Persistent<Value<'static>>,
 }
 
 impl ImageValue {
     pub fn new(value: &Value) -> Self {
-        Self { value: value.as_raw(), _owner: Persistent::save(value.ctx(), value.clone()) }
+        // SAFETY: `value` is alive in its context.
+        Self { value: unsafe { qjs::JS_DupValue(value.ctx().as_raw().as_ptr(), value.as_raw()) } }
+    }
+
+    /// # Safety
+    ///
+    /// `context` must be that of the value.
+    pub unsafe fn clone_value<'js>(&self, context: &Ctx<'js>) -> Value<'js> {
+        // SAFETY: see above.
+        RawValue::clone(&*unsafe { self.borrow_value(context) }).into_value()
     }
 
     /// Counts no reference, which would make the value's page dirty.

@@ -11,7 +11,7 @@ use cellswarm_engine::{Language, Method, ModuleDescription};
 use cellswarm_handler_api::limits::MAX_MEMORY_BYTES;
 use cellswarm_types::{ErrorCode, codec, trim_terminators};
 use rquickjs::context::intrinsic;
-use rquickjs::{Context, Ctx, Function, Object, Runtime, Value, qjs};
+use rquickjs::{Ctx, Function, Object, Runtime, Value, qjs};
 
 use crate::bindings::{
     HostState, SharedHostState, create_host_object, encode_json, fail_run, send_command,
@@ -21,13 +21,14 @@ use crate::compile::{Prelude, ScriptCode};
 use crate::cpu_timer::{has_cpu_timer_expired, set_cpu_timer};
 use crate::exception::{Failure, append_stack, create_memory_failure};
 use crate::exports::{Exports, FunctionPosition, read_exports};
-use crate::heap::{HeapImage, ImageBuilder, PoolAllocator, has_allocation_failed};
+use crate::heap::{HeapImage, ImageBuilder, has_allocation_failed};
 use crate::json::decode_value;
-use crate::modules::{evaluate_module, install_files};
+use crate::modules::{ScriptFiles, evaluate_module};
 use crate::payload_type::PayloadTypes;
 use crate::promises::{fail_on_unhandled_rejection, settle_value, track_rejections};
 use crate::raw::{ImageValue, RawContext, RawValue, ValueKind};
 use crate::remote_transaction::RemoteTransaction;
+use crate::shared_runtime::SharedRuntime;
 use crate::state_cache::StateCache;
 
 /// Half of the process's stack limit.
@@ -35,10 +36,8 @@ const MAX_STACK_BYTES: usize = 1 << 20;
 
 /// A run may allocate this much before the cycle collector starts. It visits the whole image.
 const BYTES_BEFORE_COLLECTION: usize = 512 << 10;
-/// Grows the tables of atoms and shapes before the image is taken. If they were nearly full, every run
-/// would resize them.
-const TABLE_RESERVATION: &str =
-    "void Array.from({ length: 128 }, (_, index) => ({ ['$' + index]: 0 }))";
+/// The image of such a script is about three times as long.
+const MAX_SMALL_CODE_BYTES: usize = 16 << 10;
 
 /// Omits `performance` and `WeakRef`, which expose the node's clock and the garbage collector.
 pub type Intrinsics = (
@@ -52,13 +51,10 @@ pub type Intrinsics = (
     intrinsic::Promise,
 );
 
-/// The values must be dropped before `context`, and that before `image`.
 pub struct Sandbox {
-    /// Keeps the native functions alive. If a run freed one, the image would refer to a freed closure.
-    _host: ImageValue,
-    cell: ImageValue,
+    pub runtime: &'static SharedRuntime,
     exports: Exports,
-    context: Context,
+    files: Rc<ScriptFiles>,
     image: HeapImage,
     /// The memory that QuickJS has allocated in `image`.
     loaded_bytes: usize,
@@ -69,43 +65,36 @@ pub struct Sandbox {
 
 impl Sandbox {
     /// Runs the top-level code of `code`, an encoded [`ScriptCode`].
-    pub fn load_module(prelude: &Prelude, code: &[u8], zone: Arc<str>) -> Result<Self, Failure> {
+    pub fn load_module(
+        runtime: &'static SharedRuntime,
+        code: &[u8],
+        zone: Arc<str>,
+    ) -> Result<Self, Failure> {
         let ScriptCode { files, line_map, payload_types, hints } =
             codec::decode(code).expect("this executable encoded the code");
-        let builder = ImageBuilder::new();
-        let context = Runtime::new_with_alloc(PoolAllocator)
-            .and_then(|runtime| Context::custom::<Intrinsics>(&configure_runtime(runtime)))
-            .expect("an empty runtime is within the memory limit");
-        let runtime = context.runtime();
-        let entry_point = install_files(runtime, files, 0);
-        let state = Rc::new(RefCell::new(HostState { zone, transaction: None, first_error: None }));
-        let (_host, cell, exports) = context.with(|context| {
+        let builder = ImageBuilder::new(runtime.arena);
+        if code.len() > MAX_SMALL_CODE_BYTES {
+            builder.skip_free_arena();
+        }
+        let (files, state) = (ScriptFiles::new(files), runtime.state.clone());
+        runtime.loader.select_files(&files);
+        *state.borrow_mut() = HostState { zone, transaction: None, first_error: None };
+        let exports = runtime.context.with(|context| {
             fail_on_unhandled_rejection(&context, &line_map, false, || {
-                let host = create_host_object(&context, &state)?;
-                host.set("memberNames", hints.member_names)?;
-                host.set("keyLists", hints.key_lists)?;
-                let cell = evaluate_prelude(&context, prelude, &host)?;
-                let exports = read_exports(&entry_point.evaluate_script(&context)?)?;
-                context.eval::<(), _>(TABLE_RESERVATION)?;
-                Ok((ImageValue::new(&host), ImageValue::new(&cell), exports))
+                runtime.warm_up_image(&context, hints)?;
+                // SAFETY: it belongs to `context`.
+                let stub_evaluator = unsafe { runtime.stub_evaluator.clone_value(&context) };
+                read_exports(&files.evaluate_script(&context, 0, stub_evaluator)?)
             })
         })?;
-        runtime.run_gc();
-        let loaded_bytes = runtime.memory_usage().malloc_size as usize;
-        runtime.set_gc_threshold(loaded_bytes + BYTES_BEFORE_COLLECTION);
-        runtime.set_interrupt_handler(Some(Box::new(has_cpu_timer_expired)));
+        runtime.reserve_entries().map_err(|_| create_memory_failure())?;
+        let engine = runtime.context.runtime();
+        engine.run_gc();
+        let loaded_bytes = engine.memory_usage().malloc_size as usize;
+        engine.set_gc_threshold(loaded_bytes + BYTES_BEFORE_COLLECTION);
+        engine.set_interrupt_handler(Some(Box::new(has_cpu_timer_expired)));
         let (image, line_map) = (builder.finish_image(), line_map.into());
-        Ok(Self {
-            _host,
-            cell,
-            exports,
-            context,
-            image,
-            loaded_bytes,
-            state,
-            payload_types,
-            line_map,
-        })
+        Ok(Self { runtime, exports, files, image, loaded_bytes, state, payload_types, line_map })
     }
 
     pub fn count_resident_bytes(&self) -> usize {
@@ -129,8 +118,9 @@ impl Sandbox {
         transaction: RemoteTransaction,
     ) -> (Channel, Option<StateCache>) {
         self.state.borrow_mut().transaction = Some(transaction);
+        self.runtime.loader.select_files(&self.files);
         let call_method = || {
-            self.context.with(|context| {
+            self.runtime.context.with(|context| {
                 fail_on_unhandled_rejection(&context, &self.line_map, true, || {
                     self.call_method(&context, task)
                 })
@@ -172,7 +162,7 @@ impl Sandbox {
         // SAFETY: all values of `self` belong to `context`.
         let borrow_value = |value: &ImageValue| unsafe { value.borrow_value(context) };
         // The restoration of the heap frees the payload and the reply.
-        let (cell, payload) = (borrow_value(&self.cell), ManuallyDrop::new(payload));
+        let (cell, payload) = (borrow_value(&self.runtime.cell), ManuallyDrop::new(payload));
         if let Some((hook, source)) = self.exports.migration_hook.as_ref().zip(migration_source) {
             let (this, source) =
                 (cell.context.create_undefined(), cell.context.create_number(source.into()));
@@ -224,12 +214,6 @@ impl Sandbox {
     }
 }
 
-impl Drop for Sandbox {
-    fn drop(&mut self) {
-        self.image.unprotect();
-    }
-}
-
 /// Returns the message of the pending `SyntaxError`. Throws any other exception again.
 fn catch_syntax_error(context: &Ctx) -> rquickjs::Result<String> {
     let value = context.catch();
@@ -243,7 +227,7 @@ pub fn create_runtime() -> rquickjs::Result<Runtime> {
     Runtime::new().map(configure_runtime)
 }
 
-fn configure_runtime(runtime: Runtime) -> Runtime {
+pub fn configure_runtime(runtime: Runtime) -> Runtime {
     runtime.set_memory_limit(MAX_MEMORY_BYTES);
     runtime.set_max_stack_size(MAX_STACK_BYTES);
     track_rejections(&runtime);
@@ -258,7 +242,7 @@ pub fn install_globals(context: &Ctx, prelude: &Prelude) -> rquickjs::Result<()>
 }
 
 /// Returns the `Cell`.
-fn evaluate_prelude<'js>(
+pub fn evaluate_prelude<'js>(
     context: &Ctx<'js>,
     prelude: &Prelude,
     host: &Object<'js>,
@@ -267,7 +251,7 @@ fn evaluate_prelude<'js>(
     if unsafe { qjs::JS_AddIntrinsicAToB(context.as_raw().as_ptr()) } != 0 {
         return Err(rquickjs::Error::Exception);
     }
-    prelude.iter().try_fold(Value::new_undefined(context.clone()), |_, bytecode| {
+    prelude.modules.iter().try_fold(Value::new_undefined(context.clone()), |_, bytecode| {
         evaluate_module(context, bytecode)?.get::<_, Function>("default")?.call((host.clone(),))
     })
 }

@@ -12,15 +12,19 @@ use cellswarm_types::codec;
 use crate::channel::Channel;
 use crate::compile::{Prelude, compile_prelude, compile_script};
 use crate::cpu_timer::{CpuDeadline, set_cpu_timer, start_cpu_ticks};
+use crate::heap::ARENA_BYTES;
 use crate::process_limits::{
     DataLimit, apply_memory_limits, drop_capabilities, limit_compiler_memory,
 };
 use crate::remote_transaction::{RemoteTransaction, query_node};
 use crate::sandbox::Sandbox;
+use crate::shared_runtime::SharedRuntime;
 use crate::state_cache::RetainedCaches;
 
 /// No run of a batch starts after this, so that the batch ends while the event loop still waits.
 const MAX_BATCH_CPU_TIME: Duration = Duration::from_millis(4);
+/// This many scripts take turns without the cost of applying their differences.
+const MAX_RUNTIME_COUNT: usize = 4;
 
 /// Serves tasks from standard input until the node closes it or exits.
 pub fn serve_requests() -> io::Result<()> {
@@ -31,6 +35,7 @@ pub fn serve_requests() -> io::Result<()> {
     start_cpu_ticks();
     let mut cache = ScriptCache {
         prelude: compile_prelude().map_err(io::Error::other)?,
+        runtimes: Vec::new(),
         scripts: Vec::new(),
         zone: Arc::default(),
         data_limit: DataLimit::from_current_usage()?,
@@ -59,7 +64,7 @@ fn execute_batch(
             Task::Compile { source } => {
                 limit_compiler_memory()?;
                 set_cpu_timer(Some(LOAD_CPU_TIME));
-                channel.append_message(&compile_script(source, &scripts.prelude));
+                channel.append_message(&compile_script(source, scripts.select_runtime()));
                 set_cpu_timer(None);
                 return Ok(channel);
             }
@@ -93,6 +98,7 @@ fn execute_batch(
 
 struct ScriptCache {
     prelude: Prelude,
+    runtimes: Vec<&'static SharedRuntime>,
     /// By script ID, the least recently used first.
     scripts: Vec<(u64, Box<Sandbox>)>,
     /// The time zone in which `scripts` were loaded.
@@ -111,7 +117,7 @@ impl ScriptCache {
                 self.limit_memory(2 * MAX_MEMORY_BYTES);
                 let code: Bytes = query_node(channel, Query::Code)?;
                 set_cpu_timer(Some(LOAD_CPU_TIME));
-                let result = Sandbox::load_module(&self.prelude, &code, self.zone.clone());
+                let result = Sandbox::load_module(self.select_runtime(), &code, self.zone.clone());
                 set_cpu_timer(None);
                 Box::new(result?)
             }
@@ -127,10 +133,22 @@ impl ScriptCache {
         Ok(&self.scripts[self.scripts.len() - 1].1)
     }
 
-    /// Allows `free_bytes` besides the loaded scripts and the scratch region.
+    /// Returns the runtime that has the fewest scripts.
+    fn select_runtime(&mut self) -> &'static SharedRuntime {
+        if self.runtimes.len() < MAX_RUNTIME_COUNT.min(self.scripts.len() + 1) {
+            self.runtimes.push(SharedRuntime::create_runtime(&self.prelude));
+        }
+        let count_scripts = |&runtime: &&SharedRuntime| {
+            self.scripts.iter().filter(|(_, script)| std::ptr::eq(script.runtime, runtime)).count()
+        };
+        self.runtimes.iter().copied().min_by_key(count_scripts).expect("one was created above")
+    }
+
+    /// Allows `free_bytes` besides the loaded scripts and the regions that they share.
     fn limit_memory(&mut self, free_bytes: usize) {
         let script_bytes: usize =
             self.scripts.iter().map(|(_, sandbox)| sandbox.count_resident_bytes()).sum();
-        self.data_limit.set_allowance(script_bytes + MAX_MEMORY_BYTES + free_bytes);
+        let shared_bytes = MAX_MEMORY_BYTES + MAX_RUNTIME_COUNT * ARENA_BYTES;
+        self.data_limit.set_allowance(script_bytes + shared_bytes + free_bytes);
     }
 }

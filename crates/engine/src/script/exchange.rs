@@ -145,8 +145,7 @@ impl Exchange {
                 HostCall::Finish { result, read_keys } => {
                     if !read_keys.is_empty() {
                         let keys = read_keys.into_iter().map(str::to_owned).collect();
-                        let method = invocation.method.clone();
-                        self.script.predicted_keys.lock().insert(method, keys);
+                        self.script.store_prediction(&invocation.method, keys);
                     }
                     // After a miss the script has run on wrong assumptions, so its limits say nothing.
                     let has_missed_state = self.transaction.has_missed_state();

@@ -30,6 +30,8 @@ use crate::description::create_module_error;
 
 /// The compiler needs about 2 MiB for a source of this length, and 15 MiB for the densest one.
 const MAX_SMALL_SOURCE_BYTES: usize = 16 << 10;
+/// The predicted keys of all methods of a script. One method's take up to 6 KiB.
+const MAX_PREDICTION_BYTES: usize = 16 << 10;
 
 /// The process for runs above the short budget. Such a run and the compilation of a large source
 /// exclude each other through this lock, because their memory together could exceed the node's.
@@ -45,10 +47,22 @@ pub(crate) struct Script {
 
 impl Script {
     pub fn estimate_memory_bytes(&self) -> usize {
-        /// The name of a method and its predicted keys.
-        const BYTES_PER_METHOD: usize = 6 << 10;
-        self.code.len() + self.method_names.len() * BYTES_PER_METHOD
+        self.code.len() + count_string_bytes(&self.method_names) + MAX_PREDICTION_BYTES
     }
+
+    /// Stores the `keys` that a run of `method` has read.
+    fn store_prediction(&self, method: &str, keys: Vec<String>) {
+        let mut predictions = self.predicted_keys.lock();
+        predictions.insert(method.to_owned(), keys);
+        let sizes = predictions.iter().map(|(name, keys)| name.len() + count_string_bytes(keys));
+        if sizes.sum::<usize>() > MAX_PREDICTION_BYTES {
+            predictions.retain(|name, _| name == method);
+        }
+    }
+}
+
+fn count_string_bytes(strings: &[String]) -> usize {
+    size_of_val(strings) + strings.iter().map(String::len).sum::<usize>()
 }
 
 impl From<CompiledScript> for Script {

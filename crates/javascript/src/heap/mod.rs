@@ -1,4 +1,4 @@
-//! The memory of QuickJS. A script is loaded once into its own [`HeapImage`]. A run allocates from a
+//! The memory of QuickJS. A script is loaded once into a [`HeapImage`]. A run allocates from a
 //! scratch region, and the pages of the image that it changed are restored before the next use.
 //!
 //! # Invariant
@@ -9,9 +9,12 @@
 //!
 //! The process has one thread that uses this module.
 
+mod arena;
 mod image;
 mod pool;
+mod protection;
 mod region;
 
+pub use self::arena::{ARENA_BYTES, Arena};
 pub use self::image::{HeapImage, ImageBuilder};
 pub use self::pool::{PoolAllocator, has_allocation_failed};

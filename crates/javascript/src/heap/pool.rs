@@ -18,11 +18,13 @@ struct Pool {
     addresses: Range<usize>,
     /// The highest end address of any block so far.
     used_end: usize,
+    /// Replaces this pool when an allocation does not fit.
+    overflow: Option<NonNull<[u8]>>,
 }
 
 thread_local! {
     static HAS_FAILED: Cell<bool> = const { Cell::new(false) };
-    static POOL: RefCell<Pool> = const { RefCell::new(Pool { blocks: Tlsf::new(), addresses: 0..0, used_end: 0 }) };
+    static POOL: RefCell<Pool> = const { RefCell::new(Pool { blocks: Tlsf::new(), addresses: 0..0, used_end: 0, overflow: None }) };
 }
 
 /// Makes the first `length` bytes of `region` the pool, with no block allocated.
@@ -31,22 +33,47 @@ thread_local! {
 ///
 /// Those bytes must not be in use, and `region` must outlive all allocations from this pool.
 pub unsafe fn reset_pool(region: &Region, length: usize) {
-    let length = length.min(region.length);
-    let memory = NonNull::new(slice_from_raw_parts_mut(region.start, length))
-        .expect("a mapping is not null");
     HAS_FAILED.set(false);
-    POOL.with_borrow_mut(|pool| {
-        pool.blocks = Tlsf::new();
-        pool.used_end = region.start.addr();
-        pool.addresses = pool.used_end..pool.used_end + length;
-        // SAFETY: the caller guarantees that `memory` is unused and outlives its blocks.
-        unsafe { pool.blocks.insert_free_block_ptr(memory) };
-    });
+    // SAFETY: the caller guarantees that the memory is unused and outlives its blocks.
+    POOL.with_borrow_mut(|pool| unsafe { pool.replace_memory(get_prefix(region, length)) });
 }
 
-/// Makes allocations fail until the next [`reset_pool`]. Returns the length of the used part.
-pub fn close_pool() -> usize {
-    POOL.with_borrow_mut(|pool| pool.used_end - std::mem::take(&mut pool.addresses).start)
+/// Continues in the overflow region, although the pool is not full.
+pub fn start_overflow() {
+    POOL.with_borrow_mut(Pool::try_start_overflow);
+}
+
+/// The state of a pool besides its memory.
+pub struct PoolState(Pool);
+
+pub fn save_pool() -> PoolState {
+    // SAFETY: a pool owns nothing, and no block points to it.
+    POOL.with_borrow(|pool| PoolState(unsafe { std::ptr::read(pool) }))
+}
+
+/// Continues the pool of `state`, and makes `overflow` the pool once that is full.
+///
+/// # Safety
+///
+/// The pool's memory must have the contents that it had in [`save_pool`]. For `overflow`, see [`reset_pool`].
+pub unsafe fn resume_pool(state: &PoolState, overflow: &Region) {
+    HAS_FAILED.set(false);
+    let overflow = Some(get_prefix(overflow, overflow.length));
+    // SAFETY: as in `save_pool`.
+    POOL.set(Pool { overflow, ..unsafe { std::ptr::read(&state.0) } });
+}
+
+fn get_prefix(region: &Region, length: usize) -> NonNull<[u8]> {
+    NonNull::new(slice_from_raw_parts_mut(region.start, length.min(region.length)))
+        .expect("a mapping is not null")
+}
+
+/// Makes allocations fail until the next [`reset_pool`]. Returns the addresses of the used part.
+pub fn close_pool() -> Range<usize> {
+    POOL.with_borrow_mut(|pool| {
+        pool.overflow = None;
+        std::mem::take(&mut pool.addresses).start..pool.used_end
+    })
 }
 
 /// True if an allocation has failed since the start of the latest run or load.
@@ -55,6 +82,20 @@ pub fn has_allocation_failed() -> bool {
 }
 
 impl Pool {
+    fn try_start_overflow(&mut self) -> bool {
+        // SAFETY: `resume_pool` has the same requirements.
+        self.overflow.take().map(|overflow| unsafe { self.replace_memory(overflow) }).is_some()
+    }
+
+    /// `memory` must be unused, and must outlive its blocks.
+    unsafe fn replace_memory(&mut self, memory: NonNull<[u8]>) {
+        self.blocks = Tlsf::new();
+        self.used_end = memory.addr().get();
+        self.addresses = self.used_end..self.used_end + memory.len();
+        // SAFETY: see above.
+        unsafe { self.blocks.insert_free_block_ptr(memory) };
+    }
+
     /// Resizes `block`, which must belong to this pool, or allocates if it is `None`.
     unsafe fn resize_block(
         &mut self,
@@ -115,11 +156,16 @@ unsafe impl rquickjs::allocator::Allocator for PoolAllocator {
 
     unsafe fn realloc(&mut self, pointer: *mut u8, size: usize) -> *mut u8 {
         POOL.with_borrow_mut(|pool| {
-            let block = pool.find_block(pointer);
-            // SAFETY: `block` belongs to `pool`.
-            let Some(resized) = (unsafe { pool.resize_block(block, size) }) else {
-                HAS_FAILED.set(true);
-                return null_mut();
+            let (block, resized) = loop {
+                let block = pool.find_block(pointer);
+                // SAFETY: `block` belongs to `pool`.
+                if let Some(resized) = unsafe { pool.resize_block(block, size) } {
+                    break (block, resized);
+                }
+                if !pool.try_start_overflow() {
+                    HAS_FAILED.set(true);
+                    return null_mut();
+                }
             };
             if block.is_none() && !pointer.is_null() {
                 // SAFETY: the blocks are in different pools, and both have the copied length.

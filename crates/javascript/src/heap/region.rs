@@ -1,8 +1,9 @@
-//! An anonymous memory mapping. Only the pages that are written become resident.
+//! A memory mapping. Only the pages that are written become resident.
 
 use std::ptr::null_mut;
 
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 use rustix::param::page_size;
 
 pub struct Region {
@@ -21,6 +22,27 @@ impl Region {
         // SAFETY: the advice changes no contents. A kernel without huge pages refuses it.
         let _ = unsafe { madvise(start, length, Advice::LinuxNoHugepage) };
         Self { start: start.cast(), length }
+    }
+
+    /// Returns two mappings of the same pages.
+    pub fn create_aliases(length: usize) -> [Self; 2] {
+        let (length, protection) =
+            (length.next_multiple_of(page_size()), ProtFlags::READ | ProtFlags::WRITE);
+        let file = memfd_create("arena", MemfdFlags::CLOEXEC).expect("cannot create a memory file");
+        ftruncate(&file, length as u64).expect("cannot extend a memory file");
+        std::array::from_fn(|_| {
+            // SAFETY: the kernel chooses the address.
+            let start = unsafe { mmap(null_mut(), length, protection, MapFlags::SHARED, &file, 0) };
+            Self { start: start.expect("cannot map memory").cast(), length }
+        })
+    }
+
+    /// # Safety
+    ///
+    /// Nothing may write to the region while the result exists.
+    pub unsafe fn get_words(&self) -> &[u64] {
+        // SAFETY: the mapping is readable and aligned to a page.
+        unsafe { std::slice::from_raw_parts(self.start.cast(), self.length / size_of::<u64>()) }
     }
 
     /// # Safety

@@ -47,9 +47,10 @@ interface Host {
   encodeUtf8(text: string): Uint8Array;
   /** Returns `undefined` if `isFatal` is true and `bytes` is not UTF-8. */
   decodeUtf8(bytes: Uint8Array, isFatal: boolean): string | undefined;
-  /** The fields of `ImageHints`, until warm-up.js has used them. */
-  memberNames?: string[];
-  keyLists?: string[][];
+  /** warm-up.js defines it. It takes the fields of `ImageHints`. */
+  warmUpImage(memberNames: string[], keyLists: string[][]): void;
+  /** warm-up.js defines it. Grows the tables of atoms and shapes until each has `count` free entries. */
+  reserveEntries(count: number): void;
   /** Keeps the shapes that warm-up.js has created in the image. */
   shapeOwners?: object[];
   /** Throws unless `options` is an object with fields of `allowedTypes`. Defined by options.js. */

@@ -27,8 +27,14 @@ function createShapeOwners(keys) {
 }
 
 /** @param {Host} host */
-export default function warmUpImage(host) {
-  instantiateBuiltIns(host.memberNames ?? []);
-  host.shapeOwners = [{}, ...(host.keyLists ?? []).flatMap(createShapeOwners)];
-  host.memberNames = host.keyLists = undefined;
+export default function installWarmUp(host) {
+  host.warmUpImage = (memberNames, keyLists) => {
+    instantiateBuiltIns(memberNames);
+    host.shapeOwners = [{}, ...keyLists.flatMap(createShapeOwners)];
+  };
+  // It uses no built-in, because a script may have replaced it.
+  host.reserveEntries = (count) => {
+    let list = {};
+    for (let index = 0; index < count; index++) list = { ["$" + index]: list };
+  };
 }

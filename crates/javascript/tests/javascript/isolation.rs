@@ -49,6 +49,33 @@ fn types_keep_their_own_code_through_evictions() {
     }
 }
 
+/// The tables make some images fit into their arena, and others overflow it.
+#[test]
+fn types_that_share_an_arena_never_see_each_other() {
+    let mut driver = create_driver("export default { get() {} };");
+    for index in 0..24 {
+        let source = format!(
+            "const table = Array.from({{ length: {index} ** 2 * 4 + 1 }}, () => ({{ index: {index} }}));
+            Array.prototype.owner{index} = Math.owner = {index};
+            export default {{ run() {{
+              const isIntact = table.every((row) => row.index === {index});
+              const reply = [isIntact, Math.owner, Object.keys(Array.prototype)];
+              table.forEach((row) => row.index++);
+              Array.prototype.changed = Math.owner++;
+              return reply;
+            }} }};"
+        );
+        driver.registry.install(&format!("type-{index}"), 1, source.into());
+    }
+    let mut random = RandomSequence::new(1);
+    for _ in 0..400 {
+        let index = random.generate_number() % 24;
+        let cell = format!("type-{index}/a").parse().unwrap();
+        let outcome = driver.execute_invocation(Invocation::new(cell, "run", "".into()));
+        assert_eq!(outcome.result.unwrap().reply, format!(r#"[true,{index},["owner{index}"]]"#));
+    }
+}
+
 #[test]
 fn reads_agree_with_a_model_for_small_and_large_states() {
     for key_count in [4, 300] {
