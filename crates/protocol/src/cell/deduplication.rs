@@ -250,8 +250,11 @@ impl Transaction<'_> {
                 self.set(Section::Senders, &key, Some(entry.encode()));
             }
         }
-        if self.is_changed && self.needs_compaction() {
-            self.compact_senders();
+        if self.is_changed {
+            self.sweep_senders();
+            if self.needs_compaction() {
+                self.compact_senders();
+            }
         }
         self.is_changed = was_changed;
     }

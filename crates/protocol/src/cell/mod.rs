@@ -28,6 +28,7 @@ pub(crate) mod restoration;
 pub(crate) mod send_cycles;
 mod sender_compaction;
 mod sender_entry;
+mod sender_sweep;
 mod session_quota;
 pub(crate) mod timers;
 mod validation;

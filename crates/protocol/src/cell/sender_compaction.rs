@@ -173,10 +173,16 @@ impl Transaction<'_> {
         is_idle
     }
 
+    pub(super) fn has_large_sender_section(&self) -> bool {
+        let byte_count = self.value[Section::Senders].byte_count();
+        byte_count.checked_sub(COMPACTION_THRESHOLD_BYTES).is_some_and(|excess_bytes| {
+            excess_bytes > MAX_COMPACT_ENTRY_BYTES * self.count_all_senders()
+        })
+    }
+
     pub(super) fn needs_compaction(&self) -> bool {
         let (senders, sender_count) = (&self.value[Section::Senders], self.count_all_senders());
-        let is_large = senders.byte_count()
-            > COMPACTION_THRESHOLD_BYTES + MAX_COMPACT_ENTRY_BYTES * sender_count;
+        let is_large = self.has_large_sender_section();
         if !is_large && sender_count < MIN_SENDERS_FOR_IDLE_EVICTION {
             return false;
         }
@@ -195,7 +201,7 @@ impl Transaction<'_> {
     pub(super) fn compact_senders(&mut self) {
         let senders = self.value[Section::Senders].clone();
         let mut entries: Vec<_> = list_sender_entries(&senders)
-            .map(|(key, bytes)| (key, bytes.len(), SenderEntry::decode_stored(bytes)))
+            .map(|(key, bytes)| (key, bytes, SenderEntry::decode_stored(bytes)))
             .collect();
         entries.sort_by_key(|(_, _, entry)| Reverse(entry.last_version));
         EvictionClass::ALL.into_iter().for_each(|class| self.evict_senders(class, &mut entries));
@@ -233,9 +239,10 @@ impl Transaction<'_> {
         let now_s = self.get_time_s();
         let min_recent_version = self.find_min_recent_version(&entries, now_s);
         let (mut whole_bytes, mut latest_bytes) = (0, 0);
-        for (key, entry_bytes, mut entry) in entries {
+        for (key, stored_bytes, mut entry) in entries {
             let blocks = self.list_blocks(key, entry.blocks);
-            let entry_bytes = entry_bytes + blocks.map(|(_, bytes)| bytes.len()).sum::<usize>();
+            let entry_bytes =
+                stored_bytes.len() + blocks.map(|(_, bytes)| bytes.len()).sum::<usize>();
             if whole_bytes + entry_bytes <= WHOLE_ENTRY_BUDGET_BYTES {
                 whole_bytes += entry_bytes;
                 continue;
@@ -252,7 +259,10 @@ impl Transaction<'_> {
             if latest_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.version() {
                 entry.shrink(&COMPACT_LIMITS, recent_count);
             }
-            self.set(Section::Senders, key, Some(entry.encode()));
+            let bytes = entry.encode();
+            if bytes != stored_bytes {
+                self.set(Section::Senders, key, Some(bytes));
+            }
         }
     }
 
@@ -278,5 +288,5 @@ impl Transaction<'_> {
     }
 }
 
-/// A key, the length of its stored entry, and the entry.
-type DecodedEntry<'a> = (&'a [u8], usize, SenderEntry);
+/// A key, its stored entry, and the entry.
+type DecodedEntry<'a> = (&'a [u8], &'a [u8], SenderEntry);

@@ -104,6 +104,22 @@ impl SenderEntry {
         Self::decode(bytes).expect("stored entries are written or validated by this crate")
     }
 
+    /// True if the encoded entry has blocks, or more than one reply. Allocates nothing.
+    pub fn has_several_replies(mut bytes: &[u8]) -> bool {
+        let mut read_entry = || -> Result<bool, DecodeError> {
+            let (_, _, range_count): (bool, Version, usize) = decode_next(&mut bytes)?;
+            (0..range_count).try_for_each(|_| decode_next::<(u64, u64)>(&mut bytes).map(drop))?;
+            let (_, _, reply_count): (Option<u64>, Version, usize) = decode_next(&mut bytes)?;
+            if reply_count != 1 {
+                return Ok(reply_count > 1);
+            }
+            StoredReply::decode_next(&mut bytes)?;
+            decode_next::<Activity>(&mut bytes)?;
+            Ok(!bytes.is_empty())
+        };
+        read_entry().unwrap_or(false)
+    }
+
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(64 + self.replies.count_encoded_bytes());
         encode_into(

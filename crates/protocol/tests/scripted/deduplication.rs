@@ -112,6 +112,40 @@ fn hot_cell_keeps_a_small_table_and_fails_over_with_a_small_transfer() {
     assert!((10_000..250_000).contains(&fetched_bytes));
 }
 
+/// 400 senders send 2,000 messages/s, and each is replaced after 10 s.
+#[test]
+fn departed_senders_cause_no_large_delta_and_keep_their_latest_replies() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let create_request = |index: u64| {
+        let slot = index % 400;
+        let position = index / 400 + slot / 8;
+        let id =
+            create_id(xxh3_64(&(position / 50 * 400 + slot).to_le_bytes()) >> 1, position, None);
+        let reply = format!(r#"{{"value":{}}}"#, 1_000_000 + index).into();
+        let effects = codec::encode(&Effects { reply, ..Effects::default() });
+        Request { message_id: Some(id), ..create_call(CELL, "apply_effects", effects) }
+    };
+    let mut large_delta_count = 0;
+    for batch_index in 0..2000 {
+        let start_bytes = cluster.delivered_bytes;
+        for index in batch_index * 50..(batch_index + 1) * 50 {
+            cluster.submit_request(0, create_request(index));
+        }
+        cluster.run_for(25);
+        // The first senders start together, so they also write their blocks together.
+        let delta_bytes = (cluster.delivered_bytes - start_bytes) / 4;
+        large_delta_count += u32::from(batch_index >= 400 && delta_bytes > 8 << 10);
+    }
+    let table_bytes = count_sender_bytes(&cluster);
+    assert!(large_delta_count == 0 && table_bytes < 600_000, "{large_delta_count}, {table_bytes}");
+    // The first sender's last message, and the oldest messages of the last 10 s.
+    for index in std::iter::once(49 * 400).chain(80_400..80_800) {
+        assert!(cluster.execute_request(7, create_request(index)).unwrap().is_duplicate);
+    }
+    let error = cluster.execute_request(7, create_request(0)).unwrap_err();
+    assert_eq!(error.code, ErrorCode::AlreadyApplied);
+}
+
 #[test]
 fn retries_get_the_outcomes_in_blocks_after_a_failover() {
     let mut cluster = ScriptedCluster::with_active_host();
