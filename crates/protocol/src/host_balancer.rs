@@ -20,6 +20,11 @@ use rustc_hash::FxHashMap;
 /// Messages per second.
 pub(crate) type MessageRate = u32;
 
+/// A busier cell moves only to get away from another such cell, because a hand-over leaves its
+/// successor a backlog.
+pub(crate) const MAX_HANDOVER_RATE: MessageRate = 500;
+/// Longer than a node needs to drain its backlog after a hot cell has left.
+const HOT_HANDOVER_INTERVAL: Duration = Duration::from_secs(3);
 /// Longer than the congestion that the environment reports after a single burst or pause.
 const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(1500);
 /// Below this rate, hosting is not the cause of a node's congestion, unless its CPU is slower than others.
@@ -74,8 +79,11 @@ pub(crate) struct HostBalancer {
     /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
     handover_rate: MessageRate,
     capacity: Option<Capacity>,
-    /// The rate of the hot cells that this pass has visited.
-    hot_rate: MessageRate,
+    /// The hot cells that this pass has visited.
+    hot_cells: Vec<(MessageRate, CellId)>,
+    /// Until then, the node counts as the host of a hot cell, and takes no other.
+    hosts_hot_cell_until: Timestamp,
+    next_hot_handover_at: Timestamp,
     /// Until then, the node hosts only hot cells. A congestion starts it, and those cells extend it.
     dedicated_until: Option<Timestamp>,
     busiest_cells: BinaryHeap<Reverse<(MessageRate, CellId)>>,
@@ -104,7 +112,12 @@ impl HostBalancer {
         self.declined_at.retain(|_, time| now - *time < INVITATION_PAUSE);
         self.update_capacity(now);
         self.dedicated_until.take_if(|time| *time <= now);
-        if std::mem::take(&mut self.hot_rate) > self.hosted_rate / 4 * 3
+        let hot_cells = std::mem::take(&mut self.hot_cells);
+        let hot_rate = hot_cells.iter().map(|&(rate, _)| rate).fold(0, MessageRate::saturating_add);
+        if hot_rate > 0 {
+            self.hosts_hot_cell_until = now + DEDICATION_TIMEOUT;
+        }
+        if hot_rate > self.hosted_rate / 4 * 3
             && (self.congested_since.is_some() || self.dedicated_until.is_some())
         {
             self.dedicated_until = Some(now + DEDICATION_TIMEOUT);
@@ -112,7 +125,7 @@ impl HostBalancer {
 
         let mut remaining_rate =
             self.dedicated_until.map_or(self.handover_rate, |_| MessageRate::MAX);
-        let mut cells = Vec::new();
+        let mut cells = Vec::from_iter(self.select_hot_cell(now, hot_cells));
         for Reverse((rate, cell)) in std::mem::take(&mut self.busiest_cells).into_sorted_vec() {
             cells.extend((remaining_rate > 0).then_some((rate, cell)));
             remaining_rate = remaining_rate.saturating_sub(rate.max(1));
@@ -125,8 +138,8 @@ impl HostBalancer {
         (message_count * 1000 / (self.pass_duration.as_millis() as u64).max(1)) as MessageRate
     }
 
-    pub fn record_hot_cell(&mut self, rate: MessageRate) {
-        self.hot_rate = self.hot_rate.saturating_add(rate);
+    pub fn record_hot_cell(&mut self, cell: CellId, rate: MessageRate) {
+        self.hot_cells.push((rate, cell));
     }
 
     /// Notes a hosted cell that another member could take.
@@ -144,8 +157,10 @@ impl HostBalancer {
     pub fn reserve_capacity(&mut self, rate: MessageRate, is_preferred: bool) -> bool {
         // A cell that had no message in one pass may have one in the next.
         let new_rate = self.reserved_rate.saturating_add(rate.max(1));
+        let is_hot = rate > MAX_HANDOVER_RATE;
         let limit = match (self.congested_since, self.capacity) {
             _ if self.dedicated_until.is_some() => 0,
+            _ if is_hot && self.pass_started_at < self.hosts_hot_cell_until => 0,
             (None, None) => MessageRate::MAX,
             (None, Some(capacity))
                 if !is_preferred
@@ -161,6 +176,9 @@ impl HostBalancer {
         };
         if new_rate <= limit {
             self.reserved_rate = new_rate;
+            if is_hot {
+                self.hosts_hot_cell_until = self.pass_started_at + DEDICATION_TIMEOUT;
+            }
         }
         new_rate <= limit
     }
@@ -176,11 +194,28 @@ impl HostBalancer {
     }
 
     pub fn record_decline(&mut self, peer: ReplicaId, now: Timestamp) {
+        // The declined cell may have been a hot one, which another member can take.
+        self.next_hot_handover_at = now;
         self.declined_at.insert(peer, now);
     }
 
     pub fn has_declined(&self, peer: ReplicaId) -> bool {
         self.declined_at.contains_key(&peer)
+    }
+
+    /// Returns the least busy of several `hot_cells`, if they keep this node congested.
+    fn select_hot_cell(
+        &mut self,
+        now: Timestamp,
+        hot_cells: Vec<(MessageRate, CellId)>,
+    ) -> Option<(MessageRate, CellId)> {
+        let is_congested =
+            self.congested_since.is_some_and(|time| now - time >= MIN_CONGESTION_DURATION);
+        if hot_cells.len() < 2 || !is_congested || now < self.next_hot_handover_at {
+            return None;
+        }
+        self.next_hot_handover_at = now + HOT_HANDOVER_INTERVAL;
+        hot_cells.into_iter().min()
     }
 
     fn get_min_congestion_rate(&self) -> MessageRate {

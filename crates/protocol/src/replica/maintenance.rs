@@ -10,7 +10,7 @@ use cellswarm_types::{Ballot, Config, PeerStatus, ReplicaId, ReplicaSet, Timesta
 use super::reconfiguration::plan_next_config;
 use super::{CampaignReason, Replica, Role};
 use crate::context::Context;
-use crate::host_balancer::MessageRate;
+use crate::host_balancer::{MAX_HANDOVER_RATE, MessageRate};
 use crate::message::RegisterMessage;
 use crate::move_pacer::PACED_MOVE_PRIORITY;
 use crate::packing::{DORMANCY_DELAY, MOVE_TIMEOUT, is_move_possible};
@@ -26,8 +26,6 @@ const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// and the cell leaves the budget to others for this long.
 const OPTIONAL_MOVE_BACKOFF: Duration = Duration::from_secs(20);
 
-/// A busier cell stays with its host: the backlog of a hand-over would overload the successor.
-const MAX_HANDOVER_RATE: MessageRate = 500;
 /// A hand-over stops the cell for three commits, so it waits while all commits are slower than this.
 const MAX_HANDOVER_COMMIT_DURATION: Duration = Duration::from_millis(400);
 const MAX_HANDOVER_QUEUE_LENGTH: usize = 4;
@@ -184,7 +182,7 @@ impl Replica {
                 if is_movable {
                     context.node.balancer.record_movable_cell(self.record.cell, rate);
                 } else if rate > MAX_HANDOVER_RATE {
-                    context.node.balancer.record_hot_cell(rate);
+                    context.node.balancer.record_hot_cell(self.record.cell, rate);
                 }
                 if (is_movable || context.is_draining())
                     && let Some(successor) = self.find_successor(context, context.is_draining())

@@ -83,3 +83,26 @@ fn congested_nodes_take_the_cells_of_a_draining_node() {
     run_load(&mut cluster, 3, 2);
     assert_eq!(cluster.nodes[0].protocol.get_statistics().hosted_cell_count, 0);
 }
+
+#[test]
+fn congested_host_keeps_one_hot_cell_and_gives_each_other_to_another_member() {
+    let (mut cluster, mut requests) = (ScriptedCluster::new(), Vec::new());
+    for time_ms in 0..12_000 {
+        cluster.nodes[0].environment.is_congested = time_ms >= 1000;
+        for index in 0..2 {
+            let name = format!("test/{}", (2 * time_ms + index) % 3);
+            requests.push(cluster.submit_request(9, create_call(&name, "append_quietly", "")));
+        }
+        cluster.run_for(1);
+    }
+    let hosts = (0..3).map(|index| {
+        let (node, id) =
+            cluster.submit_request(9, create_call(&format!("test/{index}"), "get", ""));
+        cluster.run_for(500);
+        cluster.nodes[node].environment.results.remove(&id).unwrap().unwrap().host
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(hosts).len(), 3);
+    for request in requests {
+        cluster.wait_for_result(request).unwrap();
+    }
+}
