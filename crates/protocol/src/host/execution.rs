@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_types::memory::{UNSYNCED_LOG_BYTES, WITHHELD_REPLY_BYTES, reduce_ceiling};
+use cellswarm_types::memory::WITHHELD_REPLY_BYTES;
 use cellswarm_types::{
     ContentId, ErrorCode, Invocation, Operation, RunCost, RunOutcome, RunStatus, Section,
     Timestamp, WorkClass,
@@ -20,9 +20,6 @@ use crate::scheduler::ReplyDemand;
 
 /// Execution waits while more than this is proposed and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 10;
-/// A call with over [`MAX_SMALL_EFFECT_BYTES`] of effects waits while all cells together have this much.
-const MAX_NODE_UNCOMMITTED_BYTES: usize = UNSYNCED_LOG_BYTES / 2;
-const MAX_SMALL_EFFECT_BYTES: usize = 16 << 10;
 /// Execution also waits while longer replies than this are withheld, by the cell or by all cells.
 const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
 
@@ -30,7 +27,6 @@ const MAX_CELL_ANSWER_BYTES: usize = 256 << 10;
 const FIRST_WRITE_COST: Duration = Duration::from_millis(500);
 const FIRST_WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
-const DELTA_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A later timer is left to the polls that maintenance causes, so that it cannot pile up entries
 /// in the schedule.
 const MAX_SCHEDULED_DELAY: Duration = Duration::from_secs(10);
@@ -53,12 +49,6 @@ struct Blocked(Option<Timestamp>);
 
 fn get_state_id(record: &Record) -> Option<ContentId> {
     record.get_partial_value().map(|value| value[Section::State].get_content_id())
-}
-
-/// A delta that the followers have committed stays in memory until the local log has it too.
-fn has_delta_memory(context: &Context) -> bool {
-    context.node.uncommitted_delta_bytes.max(context.environment.count_unsynced_bytes())
-        < reduce_ceiling(MAX_NODE_UNCOMMITTED_BYTES, context.node.memory.is_under_pressure)
 }
 
 impl Host {
@@ -158,8 +148,8 @@ impl Host {
             if self.gate.byte_count() > MAX_CELL_ANSWER_BYTES {
                 return None;
             }
-            if self.must_await_delta_memory(context, record, queue) {
-                return Some(context.now + DELTA_MEMORY_RETRY_INTERVAL);
+            if let Some(time) = self.delay_large_write(context, record, queue) {
+                return Some(time);
             }
             if !self.try_admit_reply(context, record) {
                 return Some(context.now + ANSWER_MEMORY_RETRY_INTERVAL);
@@ -209,37 +199,6 @@ impl Host {
             self.reply_waiting_since = Some(demand.waiting_since);
         }
         is_admitted
-    }
-
-    /// True if the next step would repeat a call with large effects, for which the node still has no memory.
-    fn must_await_delta_memory(
-        &self,
-        context: &Context,
-        record: &Record,
-        queue: &VecDeque<Delivery>,
-    ) -> bool {
-        self.expected_delta_bytes > 0
-            && self.deferred_job.is_none()
-            && !has_delta_memory(context)
-            && queue.iter().all(|delivery| delivery.get_class() > WorkClass::Committed)
-            && !self.is_timer_due(context, record)
-            && !self.has_send_results()
-    }
-
-    /// Returns false if `outcome` must be discarded, and its call repeated once the node has memory.
-    /// Only a run shows the size of its effects, and hundreds of cells may have one in progress.
-    fn try_admit_effects(&mut self, context: &Context, job: &Job, outcome: &RunOutcome) -> bool {
-        let is_repetition = std::mem::take(&mut self.expected_delta_bytes) > 0;
-        if is_repetition
-            || has_delta_memory(context)
-            || outcome.is_read_only
-            || !matches!(job, Job::Request(delivery) if delivery.get_class() > WorkClass::Committed)
-            || outcome.estimate_memory_bytes() <= MAX_SMALL_EFFECT_BYTES
-        {
-            return true;
-        }
-        self.expected_delta_bytes = outcome.estimate_memory_bytes() as u32;
-        false
     }
 
     /// Returns false if other hosts must load first. The scheduler then polls this one in its turn.
@@ -308,7 +267,7 @@ impl Host {
         timer_queue.get_delay(&context.environment.read_clock(), get_deployment)
     }
 
-    fn is_timer_due(&self, context: &Context, record: &Record) -> bool {
+    pub(super) fn is_timer_due(&self, context: &Context, record: &Record) -> bool {
         self.get_timer_delay(context, record).is_some_and(|delay| delay.is_zero())
     }
 
@@ -491,7 +450,7 @@ impl Host {
             return Ok(());
         }
         context.node.engine_health.record_success(&record.header().name);
-        if !self.try_admit_effects(context, &job, &outcome)
+        if !self.try_admit_effects(context, record, &job, &outcome)
             && let Job::Request(delivery) = job
         {
             queue.push_front(delivery);

@@ -11,6 +11,7 @@ mod execution;
 mod fan_in;
 mod forecast;
 mod inbox_evictor;
+mod large_writes;
 mod majority_check;
 mod outbox_sender;
 mod output_gate;
@@ -113,7 +114,7 @@ pub(crate) struct Host {
     peak_answer_bytes: u32,
     /// Since when the next reply has waited for memory.
     reply_waiting_since: Option<Timestamp>,
-    /// Nonzero while the next call must run again, because the node had no memory for this much of effects.
+    /// Nonzero while the next call must run again, because the node had no room for this much of effects.
     expected_delta_bytes: u32,
     pub event_gate: EventGate,
     handover: Option<Handover>,

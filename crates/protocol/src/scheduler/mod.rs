@@ -6,6 +6,7 @@
 //! Load delays or refuses only the classes `New` and `Background`. A takeover, a timer or a send
 //! waits for at most one turn of other work, so no flood can suppress it.
 
+mod large_writes;
 mod load;
 mod pool;
 mod reply_memory;
@@ -17,6 +18,8 @@ use std::time::Duration;
 
 use cellswarm_types::flow_control::TARGET_DELAY;
 use cellswarm_types::{CellId, ClassSelector, Request, RunCost, SenderKind, Timestamp, WorkClass};
+pub(crate) use large_writes::LARGE_WRITE_RETRY_INTERVAL;
+use large_writes::LargeWrites;
 pub(crate) use load::LoadMonitor;
 pub(crate) use pool::RequestMemory;
 pub use pool::SharedPool;
@@ -49,6 +52,7 @@ impl<const MIN: usize, const MAX: usize> WorkLimit<MIN, MAX> {
 #[derive(Default)]
 pub(crate) struct Scheduler {
     pub load: LoadMonitor,
+    pub large_writes: LargeWrites,
     pub reply_memory: ReplyMemory,
     pub value_loads: ValueLoads,
     /// The requests that this node has admitted as a host, by cell.

@@ -17,6 +17,7 @@ mod environment;
 mod flow_control;
 mod host_balancing;
 mod hot_cell;
+mod large_writes;
 mod load_shedding;
 mod memory;
 mod packing;
