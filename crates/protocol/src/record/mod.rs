@@ -19,9 +19,8 @@ use crate::context::Context;
 use crate::message::{Message, RegisterMessage};
 
 const MAX_DEFERRED_MESSAGES: usize = 8;
-/// A busy cell's value is stored anew after this multiple of its size in deltas, and at least after
-/// [`MIN_REWRITE_DELTA_BYTES`]. That adds at most a quarter to its writes.
-const REWRITE_DELTA_FACTOR: usize = 4;
+/// A busy cell's value is stored anew after its size in deltas, and at least after this many bytes.
+/// That bounds the deltas that a fold applies, and a checkpoint omits the earlier ones.
 const MIN_REWRITE_DELTA_BYTES: usize = 1 << 20;
 
 /// A message that needs the value, with its sender and epoch.
@@ -249,7 +248,7 @@ impl Record {
     pub fn is_rewrite_due(&self) -> bool {
         self.delta_bytes >= MIN_REWRITE_DELTA_BYTES
             && self.get_partial_value().is_none_or(Value::is_complete)
-            && (1..=self.delta_bytes / REWRITE_DELTA_FACTOR).contains(&self.estimate_value_bytes())
+            && (1..=self.delta_bytes).contains(&self.estimate_value_bytes())
     }
 
     /// Replaces the stored value by the resident one, which must have no unproposed changes.
