@@ -45,6 +45,9 @@ Alone on a VM, the same scenario gave the following. Each run kept every safety 
 
 The failed checks follow that outage, except in two runs that were also late after the first partition: 1.8 and 2.3% of the messages, once for 5.75 s.
 
+With [changing senders](../changing-senders.md), on 24 boards, the backlog of the 8 s without a majority drained at about 3,200 messages/s, and the latency
+was still not back when the next fault began, 12 s after the heal. At 2,000/s it would be back in 5 s only with a capacity of 5,200/s.
+
 ## Cost
 
 None.

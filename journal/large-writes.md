@@ -1,0 +1,32 @@
+# Overload by small calls with large changes
+
+## Problem
+
+An ingress charges a call by its payload. A call of 20 bytes that rewrites 64 KiB therefore passed every window, and a host took such calls until it had 4 MiB uncommitted,
+which is about 7 s of its link. The calls used the link and then timed out, and all other cells waited behind their transfers.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A lower fixed limit on uncommitted bytes | Not built. It caps fast networks, and four cells without a majority would block every large write of their host. |
+| A limit only while the backlog has lasted | Not built. Each gap would admit all waiting calls at once. |
+| **A limit on the transfers to the cell's members, which grows with the bytes admitted in the last second** | Chosen. It ignores failed and degraded members, and one member cannot reach it alone. |
+| Also refusing a call that has under 1 s left | 42 timeouts, against 20 and 51 without it. Removed. |
+
+A call that finds no room is discarded after its run, as it already was without memory, so a refusal has no effect.
+
+## Result
+
+`scenarios/large-rewrites.toml` offers 56 rewrites/s for 30 s to 7 boards, beside 230 small messages/s to 40 types. Single runs, `quick` profile, on a busy machine:
+
+| | b65e81f | With the limit, three runs |
+| --- | --- | --- |
+| Rewrites that timed out; that were refused | 999; 387 | 20 to 51; 957 to 972 |
+| Rewrites answered within their timeout, per second | About 10 | 23 |
+| All messages late during the overload, of which the rewrites are 20% | 98% | 21% |
+| Small messages late from 5 s after it | 72% | 0.8 to 0.9% |
+| Peak memory | 61.6 MiB | 55.6 to 59.4 MiB |
+
+The memory includes the [smaller types](many-types.md). The scenario's check needs 95% of the errors to be refusals, and the runs had 98.0, 95.8 and just under 95.0%.
+The cause of the remaining timeouts was not examined.
