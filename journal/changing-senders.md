@@ -49,4 +49,4 @@ A cell still refuses new permanent senders beyond 16,384 in 30 days, which this 
 A cell above 500 messages/s never moved. A host that has been congested for 1.5 s now hands over the least busy of several such cells, one in 3 s, and a member that
 has one declines another. With four cells of 2,800/s that hashed to one of 14 boards, b65e81f had 93% late after 20 s. With the change they were on four hosts, and 0.1% were late.
 Four cells of 2,000/s without message IDs were held on one host by b65e81f. Those runs had a handler that only counts.
-`scenarios/several-hot-cells.toml` has that rate with the heavier sensor type. Its one run answered every message, but 3.6% were late; the cause was not examined.
+`scenarios/several-hot-cells.toml` has that rate with the heavier sensor type. Its one run answered every message, but 3.6% were late, with the median board at 85% of its quota.
