@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, unless the command's state is unknown: the node sees no majority of the members, no replica of the record answers at CONNECT, release 0.4.0 has emitted the command, or the
+Fixed, unless the command's state is unknown: [no consumer confirms its filter](../rooms.md) at a minority of the members, no replica of the record answers at CONNECT, release 0.4.0 has emitted the command, or the
 cell has evicted its delivery. A value then cancels the command after 3 s, with a report.
 
 ## Found by

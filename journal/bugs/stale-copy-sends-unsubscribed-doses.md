@@ -30,9 +30,9 @@ the majority's side. So it was rejected.
 
 ## Cost
 
-At a minority that lacks the record, a value cancels the commands from before the connection's SUBSCRIBE after 3 s, with a report.
+At a minority that lacks the record, unless [the consumer confirms the filter](../rooms.md), a value cancels the commands from before the connection's SUBSCRIBE after 3 s, with a report.
 
 ## Test
 
-`test_a_minority_sends_no_command_to_a_filter_that_may_be_removed` and `test_known_issue_a_queued_command_survives_a_resumption_at_a_minority` in
+`test_a_minority_sends_no_command_to_a_filter_that_may_be_removed` and `test_a_queued_command_survives_a_resumption_at_a_minority` in
 `tests/regressions/test_resumption_cancels_commands.py`.

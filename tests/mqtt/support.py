@@ -79,9 +79,9 @@ def pause_nodes(nodes):
 
 
 @contextlib.contextmanager
-def run_swarm(directory, *node_flags, node_count=5):
+def run_swarm(directory, *node_flags, **options):
     """Yields a cluster with the type `recorder` and with `ROUTES`."""
-    with run_dev_cluster(directory, *node_flags, node_count=node_count) as cluster:
+    with run_dev_cluster(directory, *node_flags, **options) as cluster:
         swarm = Swarm(cluster)
         swarm.run_command("deploy --type recorder", Path(__file__).with_name("recorder.js"))
         for route in ROUTES:

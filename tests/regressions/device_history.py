@@ -348,6 +348,13 @@ def list_skipped_rinses(device, recorder, reports):
             yield f"skipped: {device.client_id} {cell} {number}"
 
 
+def start_threads(function, items):
+    threads = [threading.Thread(target=function, args=[item], daemon=True) for item in items]
+    for thread in threads:
+        thread.start()
+    return threads
+
+
 def create_devices():
     devices = [
         Device(level, qos, is_persistent, is_wildcard, acts_at_release=acts_at_release)
@@ -382,12 +389,6 @@ def test_checker_finds_each_violation(numbers, expected):
 
 @pytest.mark.parametrize("is_upgraded", [False, True], ids=["faults", "upgrade"])
 def test_devices_execute_each_command_once_and_in_order(start_swarm, monkeypatch, is_upgraded):
-    def start_threads(function, items):
-        threads = [threading.Thread(target=function, args=[item], daemon=True) for item in items]
-        for thread in threads:
-            thread.start()
-        return threads
-
     def wait_for_condition(condition):
         deadline = time.monotonic() + 60
         while not condition() and time.monotonic() < deadline:

@@ -5,7 +5,6 @@ import select
 
 import pytest
 from dev_cluster import run_dev_cluster
-from known_issues import check_known_issue, known_issue
 from raw_client import (
     PUBLISH,
     PUBREC,
@@ -241,8 +240,8 @@ def test_a_gateway_gets_its_values_while_its_blocks_wait_for_the_record(swarm, c
             client.receive_payloads_until("OFF")
 
 
-@known_issue("a replica that has missed an UNSUBSCRIBE brings back the commands of its filter")
-def test_known_issue_replica_that_missed_an_unsubscribe(swarm, connect_raw):
+@pytest.mark.parametrize("is_connected", [False, True], ids=["away", "connected"])
+def test_a_replica_that_missed_an_unsubscribe_selects_no_command(swarm, connect_raw, is_connected):
     def remove_filter(client):
         """Returns False unless the client's record and its node each reach a majority."""
         client.send_bytes(encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(dose_filter)))
@@ -267,8 +266,10 @@ def test_known_issue_replica_that_missed_an_unsubscribe(swarm, connect_raw):
     map_concurrently(wait_for_record, clients)
     with swarm.isolate_nodes(stale):
         results = map_concurrently(remove_filter, clients)
+        for client in [] if is_connected else clients:
+            client.close_socket()
         swarm.select_node(swarm.nodes[0]).emit_events(name, ("dose", 1, ONE_SHOT), ("close", 2))
-        for client in itertools.compress(clients, results):
+        for client in itertools.compress(clients, results) if is_connected else []:
             assert client.receive_payloads_until("2") == ["2"]
         for client in clients:
             client.close_socket()
@@ -276,6 +277,4 @@ def test_known_issue_replica_that_missed_an_unsubscribe(swarm, connect_raw):
     probe_ids = [f"probe-{index}" for index in range(10)]
     wait_until(lambda: any(map_concurrently(lambda id: remove_filter(connect_raw(id)), probe_ids)))
     histories = map_concurrently(resume_session, list(itertools.compress(client_ids, results)))
-    assert all(history in [["2"], ["1", "2"]] for history in histories)
-    late_count = histories.count(["1", "2"])
-    check_known_issue(late_count == 0, f"{late_count} sessions got the dose after the stop")
+    assert histories and histories == [["2"]] * len(histories)

@@ -1,5 +1,6 @@
 """Commands and later values of their cell, across connections while records have no majority."""
 
+import itertools
 import select
 import time
 
@@ -16,7 +17,7 @@ from raw_client import (
     encode_packet,
     encode_strings,
 )
-from support import ONE_SHOT, TIMEOUT_SECONDS, pause_nodes, wait_until
+from support import ONE_SHOT, pause_nodes, wait_until
 from test_delivery import receive_commands
 from test_delivery_faults import (
     CLIENT_IDS,
@@ -283,25 +284,28 @@ def test_a_minority_sends_no_command_to_a_filter_that_may_be_removed(swarm, conn
     name = find_cell(swarm, minority, keeps_majority=False)
     clients = store_sessions(connect_raw, name, 2)
     packet = encode_packet(UNSUBSCRIBE, b"\0\1" + encode_strings(f"cells/recorder/{name}/events/#"))
+    for client in clients:
+        client.add_subscription(f"cells/recorder/{name}/events/stop", 2)
     with swarm.isolate_nodes(minority):
         for client in clients:
             client.send_bytes(packet)
+        # The minority would select commands by the filter, so no client may learn of its removal.
         sockets = [client.socket for client in clients]
-        readable, _, _ = select.select(sockets, [], [], TIMEOUT_SECONDS)
-        index = sockets.index(readable[0])
-        clients[index].expect_acknowledgement(UNSUBACK)
-        assert resume_at_minority(swarm, connect_raw, name, [CLIENT_IDS[index]]) == [["2"]]
+        assert select.select(sockets, [], [], OUTAGE_SECONDS)[0] == []
+    for client in clients:
+        client.expect_acknowledgement(UNSUBACK)
+    close_clients(swarm, clients)
+    with swarm.isolate_nodes(minority):
+        assert resume_at_minority(swarm, connect_raw, name, CLIENT_IDS) == [["2"]] * len(clients)
 
 
-@known_issue("a value cancels queued commands if a minority lacks the record of the session")
-def test_known_issue_a_queued_command_survives_a_resumption_at_a_minority(swarm, connect_raw):
+def test_a_queued_command_survives_a_resumption_at_a_minority(swarm, connect_raw):
     minority = swarm.nodes[2:5]
     name = find_cell(swarm, minority, keeps_majority=False)
     close_clients(swarm, store_sessions(connect_raw, name, 2))
     with swarm.isolate_nodes(minority):
         histories = resume_at_minority(swarm, connect_raw, name, CLIENT_IDS)
-    assert all(history in [["1", "2"], ["2"]] for history in histories)
-    check_known_issue(["2"] not in histories, f"{histories.count(['2'])} sessions lost the dose")
+    assert histories == [["1", "2"]] * len(histories)
 
 
 @pytest.mark.parametrize(
@@ -313,7 +317,11 @@ def test_a_cancellation_at_a_minority_is_reported_before_its_value(
     minority = swarm.nodes[2:5]
     doser, relay = sorted(find_cell(swarm, minority, keeps_majority=False) for _ in range(2))
     for name in [doser, relay]:
-        close_clients(swarm, store_sessions(connect_raw, name, 2))
+        clients = store_sessions(connect_raw, name, 2)
+        # A consumer stores the last 8 filters, so it cannot confirm the first.
+        for client, index in itertools.product(clients, range(8) if name == doser else []):
+            client.add_subscription(f"cells/recorder/{name}/events/unused-{index}", 2)
+        close_clients(swarm, clients)
     with swarm.isolate_nodes(minority):
         side = swarm.select_node(minority[0])
         side.emit_events(doser, ("dose", 1, ONE_SHOT), ("dose", 2, ONE_SHOT), ("stop", 3))
@@ -335,9 +343,8 @@ def test_a_cancellation_at_a_minority_is_reported_before_its_value(
             lambda id: sorted(connect_raw(id, 1).receive_payloads_until("4", "5")), CLIENT_IDS
         )
         assert histories == [["3", "4", "5"]] * len(clients)
-        # The first reports, which were lost with their node, are in its log.
-        log = (swarm.directory / f"{minority[0]['name']}.log").read_text()
-        assert "event_gap" in log and swarm.count_drops(doser) == {}
+        # The first reports were lost with their node.
+        assert swarm.count_drops(doser)["event_gap"] >= 2 * cancelled_count
     else:
         expect_payloads(clients, "5")
         assert swarm.read_metric("event_gaps_total", 2) == 2 * cancelled_count

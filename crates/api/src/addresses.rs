@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use cellswarm_types::{CellError, ErrorCode};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 pub const MAX_FLOATING_ADDRESSES: usize = 512;
 
@@ -49,10 +49,21 @@ impl fmt::Display for AddressRange {
     }
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct AddressQuery {
+    /// The zone whose nodes alone may hold the addresses.
+    pub zone: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FloatingAddress {
     #[schema(value_type = String, format = Ipv4)]
     pub address: Ipv4Addr,
+    /// The zone whose nodes alone may hold it; null if any node may.
+    #[serde(default)]
+    pub zone: Option<String>,
     /// The names of the nodes that hold it: normally one, and briefly none or two during a move.
     pub nodes: Vec<String>,
     pub connection_count: u32,

@@ -123,6 +123,10 @@ pub struct StartedBackup {
     pub time_sources: Vec<String>,
     #[schema(value_type = Vec<String>)]
     pub floating_addresses: Vec<std::net::Ipv4Addr>,
+    /// The zone of each of those that has one.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub address_zones: std::collections::BTreeMap<std::net::Ipv4Addr, String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -52,6 +52,9 @@ pub struct Manifest {
     /// The JSON text of each placement rule, by name. Empty before format 5.
     #[serde(deserialize_with = "codec::deserialize_appended_field")]
     pub placement_rules: BTreeMap<String, String>,
+    /// The zone of each floating address that has one. Empty before format 5.
+    #[serde(deserialize_with = "codec::deserialize_appended_field")]
+    pub address_zones: BTreeMap<Ipv4Addr, String>,
 }
 
 #[derive(Deserialize)]

@@ -139,6 +139,7 @@ impl Control {
             time_zone: time_settings.zone.to_string(),
             time_sources: time_settings.sources,
             floating_addresses: catalog.list_floating_addresses(),
+            address_zones: catalog.get_address_zones(),
         })
     }
 

@@ -11,6 +11,7 @@ use cellswarm_types::{
     ConsumerRequest, DeliveryLog, DeliveryStage, Event, FencingToken, codec,
 };
 
+use crate::copied_filters::has_later_change;
 use crate::queue::{
     ConsumerState, Entry, Exchange, History, MAX_STORED_EXCHANGE_COUNT, PendingRequest, Queue,
     Registration, Stage,
@@ -27,7 +28,8 @@ const SESSION_LEASE_MS: u64 = 600_000;
 /// For this long after its last write, a member keeps the consumer of its group.
 const GROUP_LEASE_MS: u64 = 5000;
 const GROUP_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_STORED_FILTER_COUNT: usize = 8;
+/// A consumer stores this many filters, and as many removals.
+pub const MAX_STORED_FILTER_COUNT: usize = 8;
 pub(crate) const MAX_TOKEN: FencingToken = FencingToken { version: u64::MAX, index: u16::MAX };
 
 /// Returns the key of the consumer of [`QueueKey::group`].
@@ -35,12 +37,14 @@ pub fn build_group_key(group: u64) -> ConsumerKey {
     (u128::from(u64::MAX) << u64::BITS | u128::from(group)).to_be_bytes()
 }
 
-fn add_filter(filters: &mut Vec<FilterStart>, filter: FilterStart) {
+/// Additions and removals each evict the oldest of their own kind.
+pub(crate) fn add_filter(filters: &mut Vec<FilterStart>, filter: FilterStart) {
     filters.retain(|other| other.hash != filter.hash);
-    filters.push(filter);
-    if filters.len() > MAX_STORED_FILTER_COUNT {
-        filters.remove(0);
+    let is_same_kind = |other: &FilterStart| other.is_removed == filter.is_removed;
+    if filters.iter().copied().filter(is_same_kind).count() == MAX_STORED_FILTER_COUNT {
+        filters.iter().position(is_same_kind).map(|index| filters.remove(index));
     }
+    filters.push(filter);
 }
 
 impl Delivery {
@@ -53,14 +57,15 @@ impl Delivery {
         needs_block: bool,
     ) {
         self.change_registration(cell, group, |registration| {
-            registration.removed_filters.retain(|&hash| hash != filter.hash);
-            add_filter(&mut registration.added_filters, filter);
+            add_filter(&mut registration.filters, filter);
             registration.needs_block |= needs_block && group.is_none();
         });
     }
 
-    /// Removes the filter `hash` from the consumers of the single cells of `sources`, and from those in memory.
-    pub fn unregister_filter(&mut self, sources: &[CellSelector], hash: u64) {
+    /// Stores `removal` in the consumers of the single cells of `sources`, and in those in memory that
+    /// have its filter.
+    pub fn unregister_filter(&mut self, sources: &[CellSelector], removal: FilterStart) {
+        let hash = removal.hash;
         let named = sources.iter().filter_map(|cells| match cells {
             CellSelector::Cell(cell) => Some(cell),
             CellSelector::Pattern(_) => None,
@@ -70,9 +75,7 @@ impl Delivery {
             queues.filter(|queue| queue.state.filters.iter().any(|filter| filter.hash == hash));
         for cell in Vec::from_iter(named.chain(known.map(|queue| &queue.cell)).cloned()) {
             self.change_registration(&cell, None, |registration| {
-                registration.added_filters.retain(|filter| filter.hash != hash);
-                registration.removed_filters.retain(|&other| other != hash);
-                registration.removed_filters.push(hash);
+                add_filter(&mut registration.filters, removal)
             });
         }
     }
@@ -332,6 +335,9 @@ impl Delivery {
         }
         let has_new_filters = state.filters != queue.state.filters;
         (queue.stored, queue.state) = (stored, state);
+        if queue.is_owner {
+            queue.repeat_lost_reports(environment);
+        }
         if has_new_filters {
             self.reselect_entries(environment, queue);
         }
@@ -374,6 +380,9 @@ impl Delivery {
             let input = (&queue.cell, command, origin);
             let mut selections = self.select_command(environment, input, |_| &starts);
             selections.retain(|selection| selection.matched.filter.group == queue.key.group);
+            if selections.is_empty() && queue.key.group.is_none() {
+                self.store_removals(environment, queue);
+            }
             if selections.is_empty()
                 && has_unknown_start
                 && queue.precedes_member(environment, command)
@@ -476,27 +485,22 @@ impl Delivery {
         }
     }
 
-    /// Records that `filter` has selected a command. Only a filter that the consumer lacks causes a change.
-    pub(crate) fn record_filter(queue: &mut Queue, filter: FilterStart) {
-        if queue.state.filters.iter().all(|other| other.hash != filter.hash) {
-            add_filter(&mut queue.state.filters, filter);
-        }
-    }
-
     fn apply_registration(&mut self, environment: &mut impl Environment, queue: &mut Queue) {
         if let Some(mut registration) = queue.registration.take() {
-            queue
-                .state
-                .filters
-                .retain(|filter| !registration.removed_filters.contains(&filter.hash));
-            for filter in std::mem::take(&mut registration.added_filters) {
+            for filter in std::mem::take(&mut registration.filters) {
+                if filter.is_removed {
+                    if !has_later_change(&queue.state.filters, &filter) {
+                        add_filter(&mut queue.state.filters, filter);
+                    }
+                    continue;
+                }
                 // Only the record can show that a stored start belongs to an earlier subscription.
                 if queue.key.group.is_none()
                     && environment.get_record_status() != RecordStatus::Unloaded
                 {
                     add_filter(&mut queue.state.filters, filter);
                 } else {
-                    Self::record_filter(queue, filter);
+                    self.record_filter(queue, filter);
                 }
             }
             queue.state.has_gap &= !registration.clears_gap;

@@ -7,7 +7,7 @@ use cellswarm_types::{
     CellName, ClockReading, ConsumerRequest, Event, EventPosition, SwarmTime, Timestamp,
 };
 
-use crate::{DropCause, Match, Message, QueueKey, StartTime};
+use crate::{DropCause, FilterStart, Match, Message, QueueKey, StartTime};
 
 /// A state in which the connection may lack filters or routes that another connection has.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +57,9 @@ pub trait Environment {
     fn has_topic(&self, cell: &CellName, name: &str, topic: &str) -> bool;
     /// True if the session may have missed a dropped command of unknown name, up to `record`.
     fn may_miss_command(&self, cell: &CellName, record: &Event) -> bool;
+    /// Returns the session's last removals, at most [`crate::MAX_STORED_FILTER_COUNT`]. A consumer or a copy
+    /// of the record may still have those filters.
+    fn list_removed_filters(&self) -> Vec<FilterStart>;
     fn get_uncertainty(&self) -> Option<Uncertainty>;
     /// Returns the payload for the client, under the route of `matched`.
     fn convert_payload(&self, matched: &Match, payload: &Bytes) -> Result<Bytes, DropCause>;
@@ -84,6 +87,10 @@ pub trait Environment {
         event: Option<&Event>,
         cause: DropCause,
     );
+
+    /// Names the process whose memory holds the reports. A restart changes it.
+    fn get_process_id(&self) -> u64;
+    fn is_process_alive(&self, process_id: u64) -> bool;
 
     /// Repeats `request` until `cell` answers, and passes the reply to [`crate::Delivery::handle_reply`].
     /// A cell that does not exist gives the default reply.

@@ -60,6 +60,6 @@ impl Queue {
             return self.state.filters.clone();
         };
         let stored = self.state.filters.iter().copied().filter(|_| !group.is_complete);
-        stored.chain(group.start.map(|start| FilterStart { hash, start })).collect()
+        stored.chain(group.start.map(|start| FilterStart::new(hash, start))).collect()
     }
 }

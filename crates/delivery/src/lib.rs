@@ -17,9 +17,11 @@
 
 mod acknowledgements;
 mod consumer;
+mod copied_filters;
 mod environment;
 mod fallbacks;
 mod group;
+mod lost_reports;
 mod message;
 mod packet_ids;
 mod queue;
@@ -34,7 +36,8 @@ use std::time::Duration;
 
 use acknowledgements::InFlight;
 use cellswarm_types::{CellId, ConsumerKey, ConsumerOwner, DenseMap, Timestamp};
-pub use consumer::build_group_key;
+pub use consumer::{MAX_STORED_FILTER_COUNT, build_group_key};
+pub use copied_filters::StartSource;
 pub use environment::*;
 use fallbacks::Fallbacks;
 pub use group::GroupStart;
@@ -156,7 +159,11 @@ impl Delivery {
             let Some(mut queue) = self.queues.remove(&key) else { continue };
             let exchange_count = queue.count_exchanges();
             let result = self.send_packets(environment, &mut queue);
+            let had_unstored_removal = queue.has_unstored_removal();
             self.synchronize_consumer(environment, &mut queue);
+            if had_unstored_removal && !queue.has_unstored_removal() {
+                environment.request_wake(environment.get_time());
+            }
             is_room_freed |= queue.count_exchanges() < exchange_count;
             self.insert_queue(queue);
             result?;
@@ -239,7 +246,7 @@ impl Delivery {
     fn insert_queue(&mut self, mut queue: Box<Queue>) {
         if !queue.is_idle() {
             self.queues.insert(queue.key, queue);
-        } else if queue.is_owner || queue.state.has_gap {
+        } else if queue.is_owner || queue.state.has_gap || queue.has_registered_filter() {
             if self.idle_queues.len() == MAX_IDLE_QUEUE_COUNT {
                 // The IDs of cells are hashes, so this evicts a random one.
                 let next = self.idle_queues.range(queue.key..).chain(&self.idle_queues).next();

@@ -83,6 +83,8 @@ impl DropCause {
         GAP_NAME,
         "a later event has passed the command while the session's filters or routes were unconfirmed",
     );
+    pub(crate) const REPORT_LOST: Self =
+        Self::new(GAP_NAME, "a node that has since stopped reported a lost command; see its log");
 
     pub const fn new(name: &'static str, message: &'static str) -> Self {
         Self { name, message: Cow::Borrowed(message) }

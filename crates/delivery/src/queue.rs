@@ -6,6 +6,7 @@ use std::num::NonZeroU16;
 use cellswarm_types::{CellId, CellName, DeliveryStage, Event, FencingToken, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::lost_reports::GapReports;
 use crate::packet_ids::Block;
 use crate::selection::Origin;
 use crate::{DropCause, FilterStart, GroupStart, Message, Qos, STALL_TIMEOUT};
@@ -40,8 +41,9 @@ pub(crate) struct ConsumerState {
     pub exchanges: Vec<Exchange>,
     /// True until the client has acknowledged a publish that tells it of lost commands.
     pub has_gap: bool,
-    /// The filters that have selected commands, for a connection that lacks its record.
+    /// The filters that have selected commands, and their removals, for a connection that lacks its record.
     pub filters: Vec<FilterStart>,
+    pub gap_reports: Option<GapReports>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -201,8 +203,8 @@ pub(crate) struct Queue {
 
 #[derive(Default)]
 pub(crate) struct Registration {
-    pub added_filters: Vec<FilterStart>,
-    pub removed_filters: Vec<u64>,
+    /// Additions and removals.
+    pub filters: Vec<FilterStart>,
     pub needs_block: bool,
     pub clears_gap: bool,
 }
@@ -240,6 +242,11 @@ impl Queue {
             && self.registration.is_none()
             && self.pending_block.is_none()
             && self.reclaimed_block.is_none()
+    }
+
+    /// True if an UNSUBSCRIBE may have to remove a filter from the consumer.
+    pub fn has_registered_filter(&self) -> bool {
+        self.key.group.is_none() && self.state.filters.iter().any(|filter| !filter.is_removed)
     }
 
     /// True if its cell, another member of its group, or the session's filters keep it from advancing.

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::queue::{Entry, Exchange, Queue, Stage};
 use crate::{
-    Delivery, DropCause, Environment, MAX_DELAY, Message, Qos, QueueKey, StartTime, hash_topic,
+    Delivery, DropCause, Environment, MAX_DELAY, Message, Qos, QueueKey, RecordStatus, StartSource,
+    StartTime, hash_topic,
 };
 
 /// Names a filter by the hash of its text. This format is stored.
@@ -24,6 +25,18 @@ use crate::{
 pub struct FilterStart {
     pub hash: u64,
     pub start: StartTime,
+    /// True if the filter has ended at `start`.
+    pub is_removed: bool,
+}
+
+impl FilterStart {
+    pub fn new(hash: u64, start: StartTime) -> Self {
+        Self { hash, start, is_removed: false }
+    }
+
+    pub fn new_removal(hash: u64, time: StartTime) -> Self {
+        Self { hash, start: time, is_removed: true }
+    }
 }
 
 /// What a connection knows of one filter.
@@ -42,8 +55,12 @@ pub struct FilterMatch {
     pub replay_number: u32,
     /// True if the record may have the filter with an earlier start or a higher QoS.
     pub is_unconfirmed: bool,
+    pub start_source: StartSource,
     /// True if the client may have removed the filter, so that it selects only values.
     pub may_be_removed: bool,
+    /// True if the cell's consumer can overrule `may_be_removed`: the filter names the cell, so an
+    /// UNSUBACK waits for that consumer.
+    pub has_single_cell: bool,
 }
 
 /// What a session record of disk format 5 or earlier shows about a command.
@@ -106,7 +123,9 @@ impl Selection {
             start_number: 0,
             replay_number: 0,
             is_unconfirmed: true,
+            start_source: StartSource::Connection,
             may_be_removed: true,
+            has_single_cell: false,
         };
         let (route_addition, route_removal, progress) = Default::default();
         let matched =
@@ -172,6 +191,7 @@ impl Delivery {
             };
             stored.iter().any(|other| {
                 other.hash == filter.hash
+                    && !other.is_removed
                     && is_current(other.start)
                     && !other.start.follows_event(command, clock)
             })
@@ -213,6 +233,8 @@ impl Delivery {
             {
                 continue;
             }
+            let stored = find_filters(filter.group);
+            let Some(stage) = self.select_stage(filter, command, stored, &clock) else { continue };
             let current = matches
                 .iter()
                 .find(|other| other.topic == matched.topic && other.route_removal.is_none());
@@ -220,7 +242,6 @@ impl Delivery {
                 continue;
             }
             let route_index = current.map_or(0, |current| current.route_index);
-            let stage = if filter.may_be_removed { Stage::Withheld } else { Stage::Queued };
             let drop_cause = match (current, matched.progress) {
                 (None, _) => Some(DropCause::UNROUTED),
                 (_, LegacyProgress::Unknown) => Some(DropCause::UNCONFIRMED),
@@ -275,7 +296,8 @@ impl Delivery {
                 stored.unwrap_or_default(),
                 &clock,
             ) {
-                groups.push((filter.group, !filter.may_be_removed));
+                let stage = self.select_stage(&filter, last, stored.unwrap_or_default(), &clock);
+                groups.extend(stage.map(|stage| (filter.group, stage == Stage::Queued)));
             } else if stored.is_none() && (filter.group.is_some() || filter.is_unconfirmed) {
                 groups.push((filter.group, false));
             }
@@ -333,7 +355,7 @@ impl Delivery {
             is_settled: false,
             drop_cause,
             is_superseded: false,
-            filter: start.map(|start| FilterStart { hash: filter.hash, start }.into()),
+            filter: start.map(|start| FilterStart::new(filter.hash, start).into()),
             queue_time: now,
             wait_time: if precedes_connection { now } else { now + delay },
         };
@@ -361,7 +383,15 @@ impl Delivery {
         let mut withheld = Vec::new();
         for mut entry in std::mem::take(&mut queue.entries) {
             let Message { topic, event, .. } = &entry.message;
-            if entry.stage == Stage::Withheld {
+            let is_filter_changed = entry.filter.as_ref().is_some_and(|filter| {
+                let mut stored = queue.state.filters.iter();
+                stored.any(|other| other.hash == filter.hash && other != &**filter)
+            });
+            let needs_selection = is_filter_changed
+                && entry.stage == Stage::Queued
+                && entry.message.is_command()
+                && environment.get_record_status() == RecordStatus::Unloaded;
+            if entry.stage == Stage::Withheld || needs_selection {
                 withheld.push(entry);
                 continue;
             } else if entry.stage < Stage::Released && !entry.is_placeholder {
@@ -379,6 +409,7 @@ impl Delivery {
                         entry.drop_cause = Some(DropCause::UNROUTED);
                     }
                 } else if is_unsent && !is_matched() {
+                    withheld.extend(entry.message.is_command().then_some(entry));
                     continue;
                 }
             }
@@ -390,8 +421,10 @@ impl Delivery {
                 |selection: &Selection| is_placeholder || selection.matched.topic == message.topic;
             let input = (&queue.cell, &message.event, origin);
             let selections = self.select_command(environment, input, |_| &queue.state.filters);
+            let mut is_selected = false;
             for mut selection in selections {
                 if selection.matched.filter.group == queue.key.group && is_replaced(&selection) {
+                    is_selected = true;
                     selection.drop_cause = selection.drop_cause.or(drop_cause.clone());
                     let mut entry =
                         self.create_entry(environment, (&message.event, origin), selection);
@@ -401,6 +434,9 @@ impl Delivery {
                     }
                     self.add_entry(environment, queue, entry);
                 }
+            }
+            if !is_selected && queue.key.group.is_none() {
+                self.store_removals(environment, queue);
             }
         }
     }

@@ -147,7 +147,11 @@ impl Delivery {
         if cause.is_gap() {
             self.mark_gap(queue.key.cell);
             queue.state.has_gap |= entry.is_tracked && queue.key.group.is_none();
+            if entry.is_tracked {
+                queue.record_gap_report(environment);
+            }
         }
+        let entry = &mut queue.entries[index];
         let event = Some(&entry.message.event).filter(|_| !entry.is_placeholder);
         environment.report_drop(&queue.cell, &entry.message.topic, event, cause);
         if let Some(packet_id) = entry.packet_id {
@@ -165,6 +169,7 @@ impl Delivery {
         let (mut permission, mut tracked_count) = (Permission::Everything, 0);
         // The topics of one event have no order among themselves.
         let (mut next_permission, mut previous_token) = (permission, None);
+        let has_unstored_removal = queue.has_unstored_removal();
         for index in 0..queue.entries.len() {
             let entry = &queue.entries[index];
             if previous_token.replace(entry.get_token()) != Some(entry.get_token()) {
@@ -175,6 +180,7 @@ impl Delivery {
             if is_value && is_mutation_active("value_precedes_commit") {
                 permission = Permission::Everything;
             } else if permission == Permission::Nothing
+                || (has_unstored_removal && entry.stage == Stage::Queued)
                 || (entry.is_tracked && !queue.is_owner && !entry.is_settled)
                 || (entry.is_tracked
                     && entry.stage == Stage::Queued
@@ -213,7 +219,7 @@ impl Delivery {
         permission: Permission,
     ) {
         if let Some(filter) = queue.entries[index].filter.take() {
-            Self::record_filter(queue, *filter);
+            self.record_filter(queue, *filter);
         }
         let entry = &queue.entries[index];
         let (qos, is_shared) = (entry.message.qos, queue.key.group.is_some());

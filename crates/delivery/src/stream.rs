@@ -231,7 +231,11 @@ impl Delivery {
             let queue = self.queues.get(&key).or_else(|| self.idle_queues.get(&key));
             queue.map_or(&[][..], |queue| &queue.state.filters)
         };
-        for mut selection in self.select_command(environment, input, find_filters) {
+        let selections = self.select_command(environment, input, find_filters);
+        if selections.iter().all(|selection| selection.matched.filter.group.is_some()) {
+            self.handle_unselected_command(environment, cell);
+        }
+        for mut selection in selections {
             selection.drop_cause =
                 selection.drop_cause.or(is_expired.then_some(DropCause::EXPIRED));
             let filter = selection.matched.filter;
@@ -239,6 +243,10 @@ impl Delivery {
             // An older feed can precede the read that shows whether commands wait for the group.
             if filter.group.is_some() && origin.feed_number < filter.start_number {
                 queue.history.get_or_insert_with(|| History::new(command.token));
+            }
+            // A read of the consumer may confirm the filter. It needs no earlier command.
+            if selection.stage == Stage::Withheld && filter.has_single_cell && !queue.is_owner {
+                queue.history.get_or_insert_with(|| History::new(FencingToken::default()));
             }
             let entry = self.create_entry(environment, (command, origin), selection);
             self.add_entry(environment, &mut queue, entry);
@@ -257,6 +265,9 @@ impl Delivery {
         for last in &batch.last_commands {
             let mut groups = self.list_interested_groups(environment, (&batch.cell, last), None);
             groups.retain(|(group, _)| group.is_some() || !has_position);
+            if !has_position && groups.iter().all(|(group, _)| group.is_some()) {
+                self.handle_unselected_command(environment, &batch.cell);
+            }
             for (group, is_selected) in groups {
                 let mut queue = self.open_queue(&batch.cell, group);
                 let history = queue.history.get_or_insert_with(|| History::new(batch.cursor));

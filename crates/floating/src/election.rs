@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
+use cellswarm_membership::MIN_ZONE_MAJORITY;
 use cellswarm_types::ReplicaId;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -21,7 +22,7 @@ use rand::seq::IndexedRandom;
 
 use crate::probe::{PeerRole, PeerState};
 use crate::quorum::QuorumState;
-use crate::ranking::{is_degraded, list_predecessors};
+use crate::ranking::{find_zone, is_degraded, list_predecessors};
 use crate::timing::*;
 use crate::{Candidate, Connection, ConnectionRegistry, Probe, ProbeReply, QuorumCheck, Subnet};
 
@@ -30,13 +31,17 @@ const MAX_TIMELY_RESULT_AGE: Duration = PROBE_TIMEOUT.saturating_add(Duration::f
 
 const MIN_STANDBY_COUNT: usize = 2;
 
+/// Each address, with the zone whose nodes alone may hold it.
+pub type Pool = BTreeMap<Ipv4Addr, Option<String>>;
+
 /// What the caller must do after [`Election::advance`].
 #[derive(Debug, Default)]
 pub struct Output {
     /// Each needs one call of [`Election::handle_probe_result`], within [`PROBE_TIMEOUT`].
     pub probes: Vec<(ReplicaId, Probe)>,
-    /// It needs one call of [`Election::handle_quorum_result`], within [`PROBE_TIMEOUT`].
-    pub quorum_check: Option<QuorumCheck>,
+    /// Together they need one call of [`Election::handle_quorum_result`], within [`PROBE_TIMEOUT`].
+    /// The node has a quorum if any of them succeeds.
+    pub quorum_checks: Vec<QuorumCheck>,
     /// True if `changes` releases addresses because this node reaches no majority.
     pub is_cut_off: bool,
     pub changes: NetworkChanges,
@@ -123,8 +128,7 @@ pub struct Election {
     connections: ConnectionRegistry,
     random: StdRng,
     candidates: Vec<Candidate>,
-    /// Sorted.
-    pool: Vec<Ipv4Addr>,
+    pool: Pool,
     subnets: Vec<Subnet>,
     addresses: BTreeMap<Ipv4Addr, AddressState>,
     peers: BTreeMap<ReplicaId, PeerState>,
@@ -148,7 +152,7 @@ impl Election {
             connections,
             random: StdRng::seed_from_u64(seed),
             candidates: Vec::new(),
-            pool: Vec::new(),
+            pool: Pool::new(),
             subnets: Vec::new(),
             addresses: BTreeMap::new(),
             peers: BTreeMap::new(),
@@ -161,27 +165,27 @@ impl Election {
     }
 
     /// `candidates` includes this node.
-    pub fn set_configuration(
-        &mut self,
-        now: Instant,
-        mut pool: Vec<Ipv4Addr>,
-        candidates: Vec<Candidate>,
-    ) {
-        pool.sort_unstable();
+    pub fn set_configuration(&mut self, now: Instant, mut pool: Pool, candidates: Vec<Candidate>) {
+        let local_zone = find_zone(&candidates, &self.local_name);
+        pool.retain(|_, zone| zone.is_none() || zone.as_ref() == local_zone);
         let count_live = |list: &[Candidate]| list.iter().filter(|peer| peer.is_alive).count();
         if count_live(&candidates) < count_live(&self.candidates) {
             self.quorum.peer_loss_time = Some(now);
         }
         let get_replica = |candidate: &Candidate| candidate.replica;
-        let get_rank_key = |candidate: &Candidate| (candidate.replica, candidate.is_degraded);
+        fn get_rank_key(candidate: &Candidate) -> (ReplicaId, bool, &Option<String>) {
+            (candidate.replica, candidate.is_degraded, &candidate.zone)
+        }
         if pool != self.pool
             || !candidates.iter().map(get_rank_key).eq(self.candidates.iter().map(get_rank_key))
         {
-            for &address in &pool {
+            for &address in pool.keys() {
                 self.addresses.entry(address).or_default();
             }
             for (&address, state) in &mut self.addresses {
-                state.predecessors = list_predecessors(&candidates, &self.local_name, address);
+                let zone = pool.get(&address).and_then(Option::as_ref);
+                state.predecessors =
+                    list_predecessors(&candidates, &self.local_name, (address, zone));
             }
             let take_state = |replica| (replica, self.peers.remove(&replica).unwrap_or_default());
             self.peers = candidates.iter().map(get_replica).map(take_state).collect();
@@ -277,7 +281,7 @@ impl Election {
         let (mut is_holder, mut needs_quorum) = (false, false);
         let mut addresses = std::mem::take(&mut self.addresses);
         addresses.retain(|&address, state| {
-            let is_in_pool = self.pool.binary_search(&address).is_ok();
+            let is_in_pool = self.pool.contains_key(&address);
             let has_other_holder = std::mem::take(&mut state.has_other_holder);
             let is_handed_over = self.handover_deadline.is_some_and(|deadline| {
                 state.renewal_time.is_none() || has_other_holder || deadline <= now
@@ -324,8 +328,8 @@ impl Election {
             && self.quorum.check_time.is_none()
         {
             self.quorum.check_time = Some(now);
-            output.quorum_check =
-                Some(QuorumCheck::new(&self.candidates, &self.local_name, &mut self.random));
+            output.quorum_checks =
+                QuorumCheck::list_checks(&self.candidates, &self.local_name, &mut self.random);
         }
         for (peer, interval) in probe_intervals {
             output.probes.extend(self.create_probe(now, peer, interval));
@@ -433,7 +437,15 @@ impl Election {
         if now - self.isolation_probe_time < ISOLATION_PROBE_INTERVAL {
             return None;
         }
-        let peer = self.candidates.choose(&mut self.random)?;
+        // Most members of other zones are silent while this node's zone is cut off.
+        let zone = find_zone(&self.candidates, &self.local_name);
+        let peers =
+            self.candidates.iter().filter(|peer| zone.is_none() || peer.zone.as_ref() == zone);
+        let peers = Vec::from_iter(peers);
+        let peer = match peers.len() < MIN_ZONE_MAJORITY {
+            true => self.candidates.choose(&mut self.random)?,
+            false => *peers.choose(&mut self.random)?,
+        };
         if !peer.is_alive || peer.name == self.local_name {
             return None;
         }

@@ -20,7 +20,7 @@ mod ranking;
 pub mod timing;
 
 pub use connections::{Connection, ConnectionRegistry, TrackedSocket};
-pub use election::{Election, NetworkChanges, Output};
+pub use election::{Election, NetworkChanges, Output, Pool};
 pub use platform::HostNetwork;
 pub use probe::{Probe, ProbeReply, Subnet};
 pub use quorum::QuorumCheck;

@@ -5,12 +5,13 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use cellswarm_floating::timing::{HANDOVER_TIMEOUT, HOLD_DOWN_DURATION, PROBE_TIMEOUT};
-use cellswarm_floating::{Candidate, ConnectionRegistry, Election, Subnet};
+use cellswarm_floating::{Candidate, ConnectionRegistry, Election, Pool, QuorumCheck, Subnet};
 use cellswarm_types::ReplicaId;
 
 const STEP: Duration = Duration::from_millis(50);
 const STRIP_COUNT: usize = 6;
 const NODE_COUNT: usize = 60;
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 200);
 const SUBNET: Subnet = Subnet {
     interface_address: Ipv4Addr::new(198, 18, 0, 1),
     netmask: Ipv4Addr::new(255, 255, 255, 0),
@@ -28,10 +29,10 @@ struct Node {
 }
 
 impl Node {
-    fn new(now: Instant, index: usize, pool: &[Ipv4Addr], candidates: &[Candidate]) -> Self {
+    fn new(now: Instant, index: usize, pool: &Pool, candidates: &[Candidate]) -> Self {
         let (name, connections) = (candidates[index].name.clone(), ConnectionRegistry::default());
         let mut election = Election::new(now, name, connections.clone(), index as u64);
-        election.set_configuration(now, pool.into(), candidates.into());
+        election.set_configuration(now, pool.clone(), candidates.into());
         election.set_subnets(vec![SUBNET]);
         Self {
             election,
@@ -48,19 +49,29 @@ struct Site {
     now: Instant,
     nodes: Vec<Node>,
     candidates: Vec<Candidate>,
-    pool: Vec<Ipv4Addr>,
+    pool: Pool,
     tickled_ports: Vec<u16>,
 }
 
 impl Site {
     fn start() -> Self {
+        Self::start_with_zones(|_| None)
+    }
+
+    /// `get_zone` takes the index of a node or of an address. Every second address has no zone.
+    fn start_with_zones(get_zone: fn(usize) -> Option<String>) -> Self {
         let now = Instant::now();
-        let pool: Vec<_> = (200..240).map(|host| Ipv4Addr::new(198, 18, 0, host)).collect();
+        let create_address = |index: u8| {
+            let zone = get_zone(index.into()).filter(|_| index.is_multiple_of(2));
+            (Ipv4Addr::new(198, 18, 0, 200 + index), zone)
+        };
+        let pool: Pool = (0..40).map(create_address).collect();
         let create_candidate = |index: usize| Candidate {
             replica: ReplicaId(index as u64),
             name: format!("node-{index}"),
             power: Some((index % STRIP_COUNT).to_string()),
             rack: None,
+            zone: get_zone(index),
             is_alive: true,
             is_degraded: false,
         };
@@ -107,10 +118,13 @@ impl Site {
                 self.nodes[index].timeouts.push((now + PROBE_TIMEOUT, Some(peer)));
             }
         }
-        if let Some(check) = output.quorum_check {
-            let replies =
-                check.peers.iter().filter(|peer| self.nodes[peer.0 as usize].side == side);
-            if replies.count() >= check.required_count {
+        if !output.quorum_checks.is_empty() {
+            let is_successful = |check: &QuorumCheck| {
+                let replies =
+                    check.peers.iter().filter(|peer| self.nodes[peer.0 as usize].side == side);
+                replies.count() >= check.required_count
+            };
+            if output.quorum_checks.iter().any(is_successful) {
                 self.nodes[index].election.handle_quorum_result(now, true);
             } else {
                 self.nodes[index].timeouts.push((now + PROBE_TIMEOUT, None));
@@ -122,7 +136,7 @@ impl Site {
     #[track_caller]
     fn expect_single_holders(&self) -> Vec<usize> {
         let mut holders = Vec::new();
-        for address in &self.pool {
+        for address in self.pool.keys() {
             let is_holder = |node: &Node| {
                 node.side.is_some() && node.election.list_held_addresses().contains(address)
             };
@@ -142,6 +156,19 @@ impl Site {
         self.candidates[index].is_degraded = is_degraded;
         for node in &mut self.nodes {
             node.election.set_configuration(self.now, self.pool.clone(), self.candidates.clone());
+        }
+    }
+
+    /// Tells each node which others are on its side.
+    fn gossip_liveness(&mut self) {
+        let sides = Vec::from_iter(self.nodes.iter().map(|node| node.side));
+        for node in &mut self.nodes {
+            let mut candidates = self.candidates.clone();
+            candidates
+                .iter_mut()
+                .zip(&sides)
+                .for_each(|(peer, side)| peer.is_alive = *side == node.side);
+            node.election.set_configuration(self.now, self.pool.clone(), candidates);
         }
     }
 
@@ -230,7 +257,7 @@ fn a_degraded_node_hands_its_addresses_over_until_it_recovers() {
     let mut site = Site::start();
     let original = site.expect_single_holders();
     let (holder, client) = (original[0], ([198, 18, 0, 9], 7).into());
-    let server = (site.pool[0], 1883).into();
+    let server = (FIRST_ADDRESS, 1883).into();
     let _socket = site.nodes[holder].connections.track_socket(-1, server, client);
     site.run_for(Duration::from_secs(1));
     site.set_degraded(holder, true);
@@ -250,10 +277,14 @@ fn a_degraded_holder_keeps_its_address_with_few_probes_until_a_standby_has_the_v
     let original = site.expect_single_holders();
     let node = &mut site.nodes[original[0]];
     site.candidates[original[0]].is_degraded = true;
-    node.election.set_configuration(site.now, site.pool[..1].into(), site.candidates.clone());
+    node.election.set_configuration(
+        site.now,
+        site.pool.clone().into_iter().take(1).collect(),
+        site.candidates.clone(),
+    );
     node.probe_count = 0;
     site.run_for(Duration::from_secs(2));
-    site.pool.truncate(1);
+    site.pool.retain(|&address, _| address == FIRST_ADDRESS);
     assert_eq!(site.expect_single_holders(), original[..1]);
     let probe_count = site.nodes[original[0]].probe_count;
     assert!(probe_count < NODE_COUNT, "{probe_count} probes");
@@ -281,7 +312,7 @@ fn a_degraded_node_holds_the_addresses_that_no_healthy_node_can() {
 #[test]
 fn tickles_every_open_connection_and_few_closed_ones() {
     let mut site = Site::start();
-    let (address, holder) = (site.pool[0], site.expect_single_holders()[0]);
+    let (address, holder) = (FIRST_ADDRESS, site.expect_single_holders()[0]);
     let registry = site.nodes[holder].connections.clone();
     let open_connection =
         |port| registry.track_socket(-1, (address, 1883).into(), ([198, 18, 0, 9], port).into());
@@ -304,7 +335,7 @@ fn tickles_every_open_connection_and_few_closed_ones() {
 fn tickles_the_connections_of_a_holder_that_fails_as_the_preferred_node_returns() {
     for step_count in 1..20 {
         let mut site = Site::start();
-        let (address, preferred_node) = (site.pool[0], site.expect_single_holders()[0]);
+        let (address, preferred_node) = (FIRST_ADDRESS, site.expect_single_holders()[0]);
         site.nodes[preferred_node].side = None;
         site.run_for(Duration::from_secs(2));
         let holder = site.expect_single_holders()[0];
@@ -324,7 +355,7 @@ fn tickles_the_connections_of_a_holder_that_fails_as_the_preferred_node_returns(
 fn tickles_the_connections_of_a_holder_that_restarts_while_no_majority_exists() {
     for quorum_delay in [Duration::ZERO, 2 * HOLD_DOWN_DURATION] {
         let mut site = Site::start();
-        let (address, holder) = (site.pool[0], site.expect_single_holders()[0]);
+        let (address, holder) = (FIRST_ADDRESS, site.expect_single_holders()[0]);
         site.nodes[holder].side = None;
         site.run_for(Duration::from_secs(2));
         let standby = site.expect_single_holders()[0];
@@ -355,4 +386,46 @@ fn an_address_costs_under_twenty_probes_a_second() {
     site.run_for(Duration::from_secs(10));
     let probe_count = site.count_probes() - initial_count;
     assert!(probe_count < 10 * 20 * site.pool.len(), "{probe_count} probes");
+}
+
+#[test]
+fn each_cut_off_zone_keeps_its_addresses_and_replaces_a_failed_holder() {
+    const ZONE_COUNT: usize = 5;
+    let mut site = Site::start_with_zones(|index| Some((index % ZONE_COUNT).to_string()));
+    let original = site.expect_single_holders();
+    let list_holders = |site: &Site, address| {
+        let is_holder = |&index: &usize| {
+            let node = &site.nodes[index];
+            node.side.is_some() && node.election.list_held_addresses().contains(address)
+        };
+        Vec::from_iter((0..NODE_COUNT).filter(is_holder))
+    };
+    (0..NODE_COUNT).for_each(|index| site.nodes[index].side = Some(index % ZONE_COUNT));
+    site.run_for(Duration::from_secs(5));
+    site.gossip_liveness();
+    site.run_for(Duration::from_secs(5));
+    let pool = site.pool.clone();
+    for (index, (address, zone)) in pool.iter().enumerate() {
+        let holders = list_holders(&site, address);
+        if zone.is_some() {
+            assert_eq!(holders, [original[index]]);
+            assert_eq!(holders[0] % ZONE_COUNT, index % ZONE_COUNT);
+        } else {
+            let zones = BTreeSet::from_iter(holders.iter().map(|holder| holder % ZONE_COUNT));
+            assert_eq!((zones.len(), holders.len()), (ZONE_COUNT, ZONE_COUNT), "{address}");
+        }
+    }
+    assert!(site.nodes.iter().all(|node| node.cut_off_count == 0));
+
+    // The holder is now cut off from its zone too.
+    let (address, holder) = (pool.keys().next().unwrap(), original[0]);
+    site.nodes[holder].side = Some(ZONE_COUNT);
+    site.run_for(Duration::from_secs(3));
+    let holders = list_holders(&site, address);
+    assert!(holders.len() == 1 && holders[0] != holder && holders[0] % ZONE_COUNT == 0);
+
+    site.nodes.iter_mut().for_each(|node| node.side = Some(0));
+    site.gossip_liveness();
+    site.run_for(HOLD_DOWN_DURATION + Duration::from_secs(2));
+    assert_eq!(site.expect_single_holders(), original);
 }

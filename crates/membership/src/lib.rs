@@ -9,6 +9,7 @@ mod member;
 mod placement;
 mod rules;
 mod table;
+mod zone_majority;
 
 pub use genesis::{Genesis, GenesisError};
 pub use gossip::{
@@ -24,3 +25,4 @@ pub use rules::{
     Availability, MAX_RULE_COUNT, PlacementRule, PlacementRules, RulePlacement, Scope,
     ZONE_CELL_KIND, ZoneMember, find_cell_zone,
 };
+pub use zone_majority::{MIN_ZONE_MAJORITY, compute_zone_majority, has_zone_majority};

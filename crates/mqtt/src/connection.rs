@@ -20,10 +20,10 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, Intake, PublishQueue};
-use crate::outbound::Outbound;
+use crate::outbound::{Outbound, SessionCopy};
 use crate::output_memory::OutputMemory;
 use crate::session::{Session, Signal};
-use crate::session_store::{EntryKey, RecordCopy, RecordEvent, RecordWriter};
+use crate::session_store::{EntryKey, RecordEvent, RecordWriter};
 use crate::termination::Termination;
 use crate::wire::{CloseReason, FixedHeader, PacketStream, is_failure_code};
 
@@ -147,16 +147,16 @@ fn draw_verification_time(now: Instant) -> Instant {
 
 impl Connection {
     pub fn new(
-        link: Link,
+        mut link: Link,
         publishes: PublishQueue,
         termination: Termination,
         keep_alive: Duration,
-        record_copy: Option<RecordCopy>,
+        record_copy: Option<SessionCopy>,
     ) -> Self {
         link.session.server.metrics.connections.inc();
         let outbound = record_copy.and_then(|copy| {
             let mut outbound = Box::new(Outbound::new(&link));
-            outbound.load_record_copy(&link, copy).is_ok().then_some(outbound)
+            outbound.load_record_copy(&mut link, copy).is_ok().then_some(outbound)
         });
         let has_unknown_filters =
             outbound.is_none() && link.session.relies_on_stored_session.load(Ordering::Relaxed);

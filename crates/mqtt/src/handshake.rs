@@ -1,5 +1,6 @@
 //! Answers a client's CONNECT packet. The password is the token.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -8,19 +9,22 @@ use std::time::Duration;
 use cellswarm_control::{Credential, Deadline};
 use cellswarm_types::{CellError, ErrorCode};
 use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, join_all};
 use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{Connect, ConnectAck, ConnectAckReason, Packet};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MqttServer;
 use crate::connection::{Connection, Link, SessionTerms};
 use crate::drops::DropReason;
 use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
+use crate::outbound::SessionCopy;
 use crate::pattern::is_valid_topic;
 use crate::retry::OPERATION_TIMEOUT;
 use crate::session::Session;
-use crate::session_store::{Claim, ClaimRequest, RecordCopy, RecordWriter};
+use crate::session_store::{Claim, ClaimRequest, Owner, RecordWriter, ZoneCopy};
 use crate::termination::{CLOSE_TIMEOUT, MAX_SESSION_EXPIRY_SECONDS, Termination};
 use crate::will::Will;
 use crate::wire::PacketStream;
@@ -34,6 +38,8 @@ const RESUMING_CLAIM_TIMEOUT: Duration = Duration::from_millis(2000);
 
 /// How long the CONNACK of a clean start without its record waits for this node's disk.
 const STORE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same for its zone's cell.
+const ZONE_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
 const BRIDGE_WILL_PREFIX: &str = "$SYS/broker/connection/";
 
@@ -88,8 +94,8 @@ struct Admission {
     record: RecordWriter,
     termination: Termination,
     is_session_present: bool,
-    /// From a replica, if the record has not answered.
-    record_copy: Option<RecordCopy>,
+    /// Set if the record has not answered, or lacks filters.
+    record_copy: Option<SessionCopy>,
 }
 
 /// Returns `None` if the connection must be closed.
@@ -276,7 +282,7 @@ async fn open_session(
         will: will.clone(),
         arrival_time: server.get_swarm_time().saturating_sub(age.as_millis() as u64),
         socket_delay: arrival.socket_delay,
-        previous_node: Default::default(),
+        previous_owner: Default::default(),
         provisional_epoch: None,
         attempted_epoch: Default::default(),
     };
@@ -293,49 +299,83 @@ async fn open_session(
             server.has_unrecorded_session_end(client_key)
         )
     };
-    let mut is_provisional = false;
-    let (epoch, is_session_present, claim, record_copy) =
-        if connect.client_id.is_empty() && will.is_none() && expiry_seconds == 0 {
-            (server.convert_to_epoch(0)?, false, None, None)
-        } else {
-            let outcome = tokio::select! {
+    let (mut is_provisional, mut previous_owner) = (false, None);
+    let (epoch, is_session_present, claim, record_copy) = if connect.client_id.is_empty()
+        && will.is_none()
+        && expiry_seconds == 0
+    {
+        (server.convert_to_epoch(0)?, false, None, None)
+    } else {
+        let claim_record = async {
+            tokio::select! {
                 biased;
-                claim = request.claim_record() => Ok(claim?),
-                copy = find_copy() => Err(copy),
-            };
-            match outcome {
-                Ok(claim) => (
+                claim = request.claim_record() => claim.map(Ok),
+                copy = find_copy() => Ok(Err(copy)),
+            }
+        };
+        let read_zone_copy = may_resume.then(|| server.read_zone_copy(session.client_key));
+        let (outcome, zone_copy) = tokio::join!(claim_record, OptionFuture::from(read_zone_copy));
+        let (clock, zone_copy) = (server.control.node().read_clock(), zone_copy.flatten());
+        let is_zone_copy_newer = |owner: Option<Owner>, copy: &ZoneCopy| {
+            owner.is_none_or(|owner| owner.epoch <= copy.epoch)
+        };
+        previous_owner = *request.previous_owner.lock();
+        match outcome? {
+            Ok(claim) => {
+                let zone_copy = zone_copy.filter(|copy| {
+                    is_zone_copy_newer(previous_owner, copy)
+                        && claim.is_resumed()
+                        && copy.count_unrecorded_filters() > 0
+                });
+                (
                     claim.owner.epoch,
                     claim.is_resumed(),
                     Some(std::future::ready(Ok(claim)).boxed()),
-                    None,
-                ),
-                Err((copy, has_unrecorded_end)) => {
-                    let has_copy = copy.is_some();
-                    let record_copy =
-                        copy.and_then(|copy| copy.into_record(&server, session.client_key));
-                    tracing::info!(
-                        client = &*session.client_label,
-                        "accepting an MQTT client whose session record is unavailable"
-                    );
-                    server.metrics.provisional_connections.inc();
-                    is_provisional = true;
-                    // A client that is told of no session discards its half of each QoS 2 exchange,
-                    // so only the record or a known end of the session may say that.
-                    let known = server.get_announcement(session.client_key);
-                    let has_ended = known.has_session_ended() && (has_copy || has_unrecorded_end);
-                    let is_present =
-                        may_resume && ((expiry_seconds > 0 && !has_ended) || record_copy.is_some());
-                    session.relies_on_stored_session.store(is_present, Ordering::Relaxed);
-                    (
-                        request.assign_provisional_epoch()?,
-                        is_present,
-                        Some(complete_claim(request).boxed()),
-                        record_copy,
-                    )
-                }
+                    zone_copy.map(SessionCopy::Zone),
+                )
             }
-        };
+            Err((copy, has_unrecorded_end)) => {
+                let owner = copy.as_ref().map(|copy| copy.owner);
+                let zone_copy = zone_copy.filter(|copy| is_zone_copy_newer(owner, copy));
+                let has_copy = copy.is_some() || zone_copy.is_some();
+                let known = server.get_announcement(session.client_key);
+                let has_expired = zone_copy.as_ref().is_some_and(|copy| !copy.is_resumable(&clock));
+                // The record may lack a session that has begun while its zone was cut off.
+                let needs_record = zone_copy
+                    .as_ref()
+                    .is_none_or(|copy| copy.count_unrecorded_filters() < copy.filters.len().max(1));
+                let record_copy = match zone_copy {
+                    Some(copy) => (!has_expired && copy.epoch >= known.min_session_epoch)
+                        .then_some(SessionCopy::Zone(copy)),
+                    None => copy
+                        .and_then(|copy| copy.into_record(&server, session.client_key))
+                        .map(SessionCopy::Replica),
+                };
+                tracing::info!(
+                    client = &*session.client_label,
+                    "accepting an MQTT client whose session record is unavailable"
+                );
+                server.metrics.provisional_connections.inc();
+                is_provisional = true;
+                // A client that is told of no session discards its half of each QoS 2 exchange,
+                // so only the record or a known end of the session may say that.
+                let has_ended =
+                    has_expired || (known.has_session_ended() && (has_copy || has_unrecorded_end));
+                let is_present =
+                    may_resume && ((expiry_seconds > 0 && !has_ended) || record_copy.is_some());
+                session.relies_on_stored_session.store(
+                    is_present && (needs_record || record_copy.is_none()),
+                    Ordering::Relaxed,
+                );
+                (
+                    request.assign_provisional_epoch()?,
+                    is_present,
+                    Some(complete_claim(request).boxed()),
+                    record_copy,
+                )
+            }
+        }
+    };
     let is_persistent = expiry_seconds > 0 || is_session_present;
     session.register_epoch(epoch);
     let termination = Termination {
@@ -346,6 +386,13 @@ async fn open_session(
         will,
         expiry_seconds,
     };
+    if !is_session_present && !connect.client_id.is_empty() {
+        let ending =
+            end_zone_copies(&session, ZoneCopy::new(epoch, expiry_seconds), previous_owner);
+        if let Some(ending) = ending.filter(|_| is_provisional) {
+            _ = timeout(ZONE_WRITE_TIMEOUT, ending).await;
+        }
+    }
     if is_provisional {
         let store = termination.store_local_will(&session);
         if termination.has_declared_will {
@@ -363,6 +410,25 @@ async fn open_session(
         session,
         is_session_present,
         record_copy,
+    })
+}
+
+/// Starts to end the client's previous session in this node's zone, and in that of `previous_owner`.
+fn end_zone_copies(
+    session: &Session,
+    copy: ZoneCopy,
+    previous_owner: Option<Owner>,
+) -> Option<JoinHandle<()>> {
+    let (server, client_key) = (session.server.clone(), session.client_key);
+    let previous_owner = previous_owner.filter(|owner| owner.expiry_seconds > 0);
+    let previous_zone = previous_owner.and_then(|owner| server.find_zone(owner.node));
+    let zones =
+        BTreeSet::from_iter(previous_zone.into_iter().chain(server.control.node().get_zone()));
+    (!zones.is_empty()).then(|| {
+        tokio::spawn(async move {
+            join_all(zones.iter().map(|zone| server.end_zone_copy(zone, client_key, copy.clone())))
+                .await;
+        })
     })
 }
 

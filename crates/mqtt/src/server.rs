@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use cellswarm_control::{Control, Deadline, MemoryBudget};
 use cellswarm_membership::Incarnation;
 use cellswarm_types::memory::STALLED_PUBLISH_BYTES;
-use cellswarm_types::{CellError, CellName, CellResult, ErrorCode, Operation, SwarmTime};
+use cellswarm_types::{
+    CellError, CellName, CellResult, ErrorCode, Operation, ReplicaId, SwarmTime,
+};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -191,7 +193,12 @@ impl MqttServer {
             .map(|member| member.incarnation)
     }
 
-    /// True if this node sees no majority of the members, so its clients may do better elsewhere.
+    pub(crate) fn find_zone(&self, node: ReplicaId) -> Option<String> {
+        let members = self.control.get_members();
+        members.iter().find(|member| member.profile.replica == node)?.profile.zone.clone()
+    }
+
+    /// True if this node sees no majority of the members or of its zone, so its clients may do better elsewhere.
     pub(crate) fn is_isolated(&self) -> bool {
         self.control.node().is_isolated()
     }

@@ -172,12 +172,22 @@ impl NodeHandle {
         knowledge.get_required_version(batch_time + state.clock.0.elapsed())
     }
 
-    /// True if this node sees no majority of the members.
+    pub fn get_zone(&self) -> Option<String> {
+        self.shared.lock_state().zone.clone()
+    }
+
+    /// True if this node sees no majority of the members, and none of its zone.
     pub fn is_isolated(&self) -> bool {
+        let state = self.shared.lock_state();
+        state.majority_margin == 0 && !state.has_zone_majority
+    }
+
+    /// True if this node sees no majority of the members.
+    pub fn is_in_minority(&self) -> bool {
         self.shared.lock_state().majority_margin == 0
     }
 
-    /// Like [`Self::is_isolated`], but a member counts as missing from its first missed ping.
+    /// Like [`Self::is_in_minority`], but a member counts as missing from its first missed ping.
     pub fn may_be_isolated(&self) -> bool {
         let state = self.shared.lock_state();
         state.majority_margin <= state.catalog_knowledge.1.silent_peer_count

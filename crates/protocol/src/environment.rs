@@ -119,6 +119,16 @@ pub trait Environment: Engine {
     /// Counts the members in the placement, this node and those that are briefly down included.
     fn count_members(&self) -> usize;
 
+    /// True if `is_reachable` holds for a majority of the members of this node's zone.
+    fn has_zone_majority(&self, _is_reachable: &dyn Fn(ReplicaId) -> bool) -> bool {
+        false
+    }
+
+    /// True if this node has a zone, and `peer` is outside it.
+    fn is_in_other_zone(&self, _peer: ReplicaId) -> bool {
+        false
+    }
+
     /// True if the members that have failed since `time`, and have neither returned nor been removed,
     /// could be all `replica_count` replicas of a cell.
     fn may_have_lost_replica_set(&self, time: SwarmTime, replica_count: usize) -> bool;

@@ -269,6 +269,18 @@ impl<E: Engine> Environment for Context<E> {
         self.membership.list_members().filter(|member| member.is_in_placement()).count()
     }
 
+    fn has_zone_majority(&self, is_reachable: &dyn Fn(ReplicaId) -> bool) -> bool {
+        let zone = self.membership.get_local_member().profile.zone.as_deref();
+        let is_reachable = |member: &Member| is_reachable(member.profile.replica);
+        cellswarm_membership::has_zone_majority(self.membership.list_members(), zone, is_reachable)
+    }
+
+    fn is_in_other_zone(&self, peer: ReplicaId) -> bool {
+        let zone = &self.membership.get_local_member().profile.zone;
+        zone.is_some()
+            && self.membership.get_member(peer).is_some_and(|member| member.profile.zone != *zone)
+    }
+
     fn may_have_lost_replica_set(&self, time: SwarmTime, replica_count: usize) -> bool {
         let has_failed = |member: &&Member| match member.liveness {
             Liveness::Alive => false,

@@ -25,6 +25,9 @@ enum Action {
         /// One IPv4 address, or a range such as 10.0.0.200-10.0.0.215
         #[arg(value_name = "FIRST-LAST")]
         range: AddressRange,
+        /// Let only the nodes of this zone hold the addresses
+        #[arg(long)]
+        zone: Option<String>,
     },
     /// List the addresses, with the node that holds each
     List,
@@ -38,25 +41,37 @@ enum Action {
 
 pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<()> {
     let client = connection.create_client()?;
-    let (method, range) = match action {
-        Action::Add { range } => (Method::PUT, range),
-        Action::Remove { range } => (Method::DELETE, range),
+    let (method, range, zone) = match action {
+        Action::Add { range, zone } => (Method::PUT, range, zone),
+        Action::Remove { range } => (Method::DELETE, range, None),
         Action::List => {
             return output
                 .print_result(&client.get_json(paths::ADDRESSES).await?, format_addresses);
         }
     };
-    let path = format_path(paths::ADDRESS_RANGE, &[&range.to_string()]);
+    let path = format_range_path(&range.to_string(), zone.as_deref());
     let pool: AddressPool = client.send_bytes(method, &path, Default::default()).await?;
     output.print_result(&pool, |pool| {
         format!("Floating addresses in the pool: {}", pool.addresses.len())
     })
 }
 
+/// Returns the path that adds or removes `range`.
+pub fn format_range_path(range: &str, zone: Option<&str>) -> String {
+    let query = zone.map(|zone| format_path("/{zone}", &[zone]).replacen('/', "?zone=", 1));
+    format_path(paths::ADDRESS_RANGE, &[range]) + &query.unwrap_or_default()
+}
+
 fn format_addresses(list: &AddressList) -> String {
-    let rows = list.addresses.iter().map(|FloatingAddress { address, nodes, connection_count }| {
-        let nodes = if nodes.is_empty() { "none".into() } else { nodes.join(",") };
-        [address.to_string(), nodes, connection_count.to_string()]
-    });
-    format_table(["ADDRESS", "NODE", "CONNECTIONS"], rows)
+    let rows =
+        list.addresses.iter().map(|FloatingAddress { address, zone, nodes, connection_count }| {
+            let nodes = if nodes.is_empty() { "none".into() } else { nodes.join(",") };
+            [
+                address.to_string(),
+                nodes,
+                connection_count.to_string(),
+                zone.clone().unwrap_or_default(),
+            ]
+        });
+    format_table(["ADDRESS", "NODE", "CONNECTIONS", "ZONE"], rows)
 }

@@ -54,8 +54,14 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         "the swarm has cluster version {version}; use the command line of its release"
     );
     let mut writer = BackupWriter::create(&arguments.file, version)?;
-    let StartedBackup { backup, generation, time_zone, time_sources, floating_addresses } =
-        retry_request(|| client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new())).await?;
+    let StartedBackup {
+        backup,
+        generation,
+        time_zone,
+        time_sources,
+        floating_addresses,
+        address_zones,
+    } = retry_request(|| client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new())).await?;
     let deployments = client.list_types().await?.types;
     let types = deployments.iter().map(|current| TypeRecord {
         type_name: current.type_name.clone(),
@@ -70,6 +76,7 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         time_zone: Some(time_zone),
         time_sources: Some(time_sources),
         floating_addresses,
+        address_zones,
         token_pages: export_tokens(&client).await.context("cannot read the tokens")?,
     };
     writer.write_record(&manifest)?;

@@ -98,8 +98,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                     import_tokens(&client, &manifest).await?;
                 }
                 // Devices connect to these addresses, and need the routes and tokens at once.
-                let conflicting_addresses =
-                    import_addresses(&client, &manifest.floating_addresses).await?;
+                let conflicting_addresses = import_addresses(&client, &manifest).await?;
                 RestoreOutcome { has_tokens: keep_tokens, conflicting_addresses }
             }
         };
@@ -215,13 +214,16 @@ async fn import_types_and_cells(
     stream::iter(records.fuse()).try_for_each_concurrent(MAX_CONCURRENT_CELLS, import_cell).await
 }
 
-/// Adds `addresses` to the pool, and returns those that another machine uses.
-async fn import_addresses(client: &Client, addresses: &[Ipv4Addr]) -> Result<Vec<String>> {
-    let ranges = addresses.chunk_by(|left, right| left.to_bits() + 1 == right.to_bits());
+/// Adds the floating addresses to the pool, and returns those that another machine uses.
+async fn import_addresses(client: &Client, manifest: &Manifest) -> Result<Vec<String>> {
+    let get_zone = |address: &Ipv4Addr| manifest.address_zones.get(address).map(String::as_str);
+    let ranges = manifest.floating_addresses.chunk_by(|left, right| {
+        left.to_bits() + 1 == right.to_bits() && get_zone(left) == get_zone(right)
+    });
     let (mut ranges, mut conflicting_addresses) = (Vec::from_iter(ranges.rev()), Vec::new());
     while let Some(range) = ranges.pop() {
         let text = format!("{}-{}", range[0], range[range.len() - 1]);
-        let path = format_path(paths::ADDRESS_RANGE, &[&text]);
+        let path = super::address::format_range_path(&text, get_zone(&range[0]));
         match client.send_bytes::<IgnoredAny>(Method::PUT, &path, Bytes::new()).await {
             Ok(_) => {}
             Err(error) if error.get_code() != ErrorCode::Conflict => {

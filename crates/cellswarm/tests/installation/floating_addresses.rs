@@ -408,3 +408,52 @@ fn a_restore_keeps_the_addresses_that_no_other_machine_uses() {
     assert_eq!(list_addresses(&site).len(), 16);
     assert!(has_finding(&site, "unheld_addresses"));
 }
+
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
+fn cut_off_zone_keeps_its_address_and_replaces_its_holder() {
+    const BOARD_COUNT: usize = 9;
+    const ROOM_BOARD_COUNT: usize = 4;
+    let mut site = ImagedSite::create(BOARD_COUNT);
+    site.move_to_subnet(0);
+    for index in 0..BOARD_COUNT {
+        let zone = if index < ROOM_BOARD_COUNT { "room" } else { "hall" };
+        site.start_board(index, &format!("--power strip-{index} --zone {zone}"));
+    }
+    site.initialize_swarm(BOARD_COUNT);
+    site.run_script(site.operator_index, &format!("echo '{RELAY_SOURCE}' > relay.js")).unwrap();
+    for command in [
+        "deploy relay.js --type relay --timeout 30",
+        "placement add relays --cell relay/a --zone room --force",
+        "call relay/a set 1 --timeout 30",
+        &format!("address add {RELAY_ADDRESS} --zone Room"),
+    ] {
+        site.run_command(0, command).unwrap();
+    }
+    let error = site.run_command(0, "address add 198.18.0.201 --zone attic").unwrap_err();
+    assert_contains(&error, "no node has the zone");
+    assert_eq!(list_addresses(&site)[0].zone.as_deref(), Some("room"));
+    wait_until(|| list_holders(&site).len() == 1);
+    let relay = Relay::start_mosquitto(&site, RELAY_ADDRESS);
+    relay.expect_command(1, Instant::now(), STARTUP_TIMEOUT);
+
+    (ROOM_BOARD_COUNT..BOARD_COUNT).for_each(|index| Fault::CutFromNodes.inject(&mut site, index));
+    wait_until(|| {
+        let members = site.run_command(0, "members").unwrap();
+        let members = members["members"].as_array().unwrap();
+        members.iter().filter(|member| member["status"] == "alive").count() == ROOM_BOARD_COUNT
+    });
+    site.run_command(0, "call relay/a set 2").unwrap();
+    relay.expect_command(2, Instant::now(), COMMAND_TIMEOUT);
+    wait_until(|| list_holders(&site).len() == 1);
+    let holder = list_holders(&site)[0];
+    assert!(holder < ROOM_BOARD_COUNT);
+
+    Fault::PowerLoss.inject(&mut site, holder);
+    site.run_command((holder + 1) % ROOM_BOARD_COUNT, "call relay/a set 3").unwrap();
+    // A reconnection also waits for the session's record, which has no majority.
+    relay.expect_command(3, Instant::now(), 2 * COMMAND_TIMEOUT);
+    wait_until(
+        || matches!(list_holders(&site)[..], [index] if index != holder && index < ROOM_BOARD_COUNT),
+    );
+}

@@ -32,6 +32,7 @@ fn convert_member(member: &Member) -> Candidate {
         name: placed.name,
         power: placed.power,
         rack: placed.rack,
+        zone: member.profile.zone.clone(),
         is_alive: member.is_alive(),
         is_degraded: matches!(member.mode, Mode::Degraded { .. }),
     }
@@ -80,7 +81,7 @@ impl Control {
                 () = sleep(if is_idle { SUBNET_CHECK_INTERVAL } else { TICK_INTERVAL }) => false,
             };
             if is_configuration_changed {
-                let pool = self.get_catalog().list_floating_addresses();
+                let pool = self.get_catalog().get_address_pool();
                 let members = self.get_members();
                 let candidates = members
                     .iter()
@@ -122,13 +123,13 @@ impl Control {
         notify_cut_off: impl Fn() -> F,
     ) {
         let previous_addresses = service.election.lock().list_held_addresses();
-        let Output { probes, quorum_check, is_cut_off, changes } =
+        let Output { probes, quorum_checks, is_cut_off, changes } =
             service.election.lock().advance(Instant::now());
         for (peer, probe) in probes {
             calls.spawn(self.clone().run_probe(peer, probe));
         }
-        if let Some(check) = quorum_check {
-            calls.spawn(self.clone().run_quorum_check(check));
+        if !quorum_checks.is_empty() {
+            calls.spawn(self.clone().run_quorum_checks(quorum_checks));
         }
         if changes == NetworkChanges::default() {
             return;
@@ -173,7 +174,7 @@ impl Control {
         }
     }
 
-    async fn run_quorum_check(self: Arc<Self>, QuorumCheck { peers, required_count }: QuorumCheck) {
+    async fn run_quorum_check(&self, QuorumCheck { peers, required_count }: QuorumCheck) -> bool {
         let probe = Probe::default();
         let mut replies = FuturesUnordered::new();
         for peer in peers {
@@ -185,16 +186,21 @@ impl Control {
         {
             reply_count += usize::from(reply.is_some());
         }
+        reply_count == required_count
+    }
+
+    async fn run_quorum_checks(self: Arc<Self>, checks: Vec<QuorumCheck>) {
+        let results = FuturesUnordered::new();
+        for check in checks {
+            results.push(self.run_quorum_check(check));
+        }
+        let has_quorum = results.any(std::future::ready).await;
         let Some(service) = self.addresses.service.get() else { return };
         let mut election = service.election.lock();
-        if reply_count < required_count && !election.list_held_addresses().is_empty() {
-            tracing::warn!(
-                reply_count,
-                required_count,
-                "this node reaches no majority of the members"
-            );
+        if !has_quorum && !election.list_held_addresses().is_empty() {
+            tracing::warn!("this node reaches no majority of the members, or of its zone");
         }
-        election.handle_quorum_result(Instant::now(), reply_count == required_count);
+        election.handle_quorum_result(Instant::now(), has_quorum);
     }
 
     pub(super) async fn handle_address_probe(

@@ -6,18 +6,21 @@
 //! a typing error could take over the address of a router or a device. A restore also keeps the
 //! addresses that no node can hold yet, and `doctor` reports them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use cellswarm_api::{AddressPool, AddressRange, MAX_FLOATING_ADDRESSES};
-use cellswarm_floating::HostNetwork;
+use cellswarm_floating::{HostNetwork, Pool};
+use cellswarm_membership::normalize_label;
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, CatalogEntries, Control, Deadline, PeerService, ServiceId};
 
 const POOL_KEY: &str = "floating-addresses";
+/// The zone of each address of the pool that has one.
+const ZONES_KEY: &str = "floating-address-zones";
 
 /// Asks a node to check the addresses in its subnets for conflicts.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +37,20 @@ impl Catalog {
     pub fn list_floating_addresses(&self) -> Vec<Ipv4Addr> {
         self.entries.get(POOL_KEY).unwrap_or_default()
     }
+
+    pub fn get_address_zones(&self) -> BTreeMap<Ipv4Addr, String> {
+        self.entries.get(ZONES_KEY).unwrap_or_default()
+    }
+
+    pub fn get_address_pool(&self) -> Pool {
+        read_pool(&self.entries)
+    }
+}
+
+fn read_pool(entries: &CatalogEntries) -> Pool {
+    let addresses: Vec<Ipv4Addr> = entries.get(POOL_KEY).unwrap_or_default();
+    let mut zones: BTreeMap<Ipv4Addr, String> = entries.get(ZONES_KEY).unwrap_or_default();
+    addresses.into_iter().map(|address| (address, zones.remove(&address))).collect()
 }
 
 fn create_conflict_error(address: Ipv4Addr, user: &str) -> CellError {
@@ -43,19 +60,23 @@ fn create_conflict_error(address: Ipv4Addr, user: &str) -> CellError {
 }
 
 impl Control {
+    /// An address that is already in the pool gets `zone`.
     pub async fn add_floating_addresses(
         &self,
         range: AddressRange,
+        zone: Option<&str>,
         deadline: Deadline,
     ) -> Result<AddressPool, CellError> {
         let catalog = self.refresh_catalog(deadline).await?;
         let pool = catalog.list_floating_addresses();
         let new_addresses = range.list_addresses().filter(|address| !pool.contains(address));
-        match self.check_addresses(new_addresses.collect(), deadline).await {
+        let zone = zone.map(normalize_label);
+        match self.check_addresses(new_addresses.collect(), zone.as_ref(), deadline).await {
             Err(error) if error.code == ErrorCode::InvalidRequest && catalog.is_restoring() => {}
             result => result?,
         }
-        self.edit_pool(deadline, |pool| pool.extend(range.list_addresses())).await
+        let list_entries = || range.list_addresses().map(|address| (address, zone.clone()));
+        self.edit_pool(deadline, |pool| pool.extend(list_entries())).await
     }
 
     pub async fn remove_floating_addresses(
@@ -71,16 +92,16 @@ impl Control {
                 "{range} contains no floating address; see `cellswarm address list`"
             )));
         }
-        self.edit_pool(deadline, |pool| pool.retain(|address| !removed.contains(address))).await
+        self.edit_pool(deadline, |pool| pool.retain(|address, _| !removed.contains(address))).await
     }
 
     async fn edit_pool(
         &self,
         deadline: Deadline,
-        edit: impl Fn(&mut BTreeSet<Ipv4Addr>),
+        edit: impl Fn(&mut Pool),
     ) -> Result<AddressPool, CellError> {
         let edit_entries = |entries: &mut CatalogEntries| {
-            let mut pool = entries.get(POOL_KEY).unwrap_or_default();
+            let mut pool = read_pool(entries);
             edit(&mut pool);
             if pool.len() > MAX_FLOATING_ADDRESSES {
                 return Err(ErrorCode::TooLarge.with_message(format!(
@@ -88,22 +109,34 @@ impl Control {
                     pool.len()
                 )));
             }
-            entries.insert(POOL_KEY, &pool);
-            Ok(AddressPool { addresses: pool.into_iter().collect() })
+            let addresses = Vec::from_iter(pool.keys().copied());
+            let zones = pool.into_iter().filter_map(|(address, zone)| Some((address, zone?)));
+            entries.insert(POOL_KEY, &addresses);
+            entries.insert(ZONES_KEY, &BTreeMap::from_iter(zones));
+            Ok(AddressPool { addresses })
         };
         let pool = self.update_catalog(deadline, edit_entries).await?.value;
         tracing::info!(address_count = pool.addresses.len(), "changed the floating addresses");
         Ok(pool)
     }
 
-    /// Asks live nodes, this one first, until one has checked each of `addresses`. Fails with
+    /// Asks the live nodes of `zone`, this one first, until one has checked each of `addresses`. Fails with
     /// `conflict` if one is in use, or else with `invalid_request` if no node can hold one.
     async fn check_addresses(
         &self,
         addresses: Vec<Ipv4Addr>,
+        zone: Option<&String>,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        for member in self.get_members().iter() {
+        let members = self.get_members();
+        let zone_members = members.iter().filter(|member| member.profile.zone.as_ref() == zone);
+        let zone_peers = Vec::from_iter(zone_members.map(|member| member.profile.replica));
+        if let Some(zone) = zone.filter(|_| zone_peers.is_empty()) {
+            return Err(ErrorCode::InvalidRequest.with_message(format!(
+                "no node has the zone \"{zone:.80}\"; see `cellswarm members`"
+            )));
+        }
+        for member in members.iter() {
             let node_ip = member.profile.node_address.ip();
             if let Some(&address) = addresses.iter().find(|&&address| node_ip == address) {
                 return Err(create_conflict_error(
@@ -115,6 +148,7 @@ impl Control {
         let (mut unchecked, mut first_fault) = (AddressCheck(addresses), None);
         let mut peers = self.sample_live_peers(usize::MAX);
         peers.push(self.node.get_replica_id());
+        peers.retain(|peer| zone.is_none() || zone_peers.contains(peer));
         while let Some(address) = unchecked.0.first() {
             let Some(peer) = peers.pop() else {
                 let fault =

@@ -39,15 +39,19 @@ impl Control {
 
     /// Returns the pool, with the holders and connections that `nodes` report.
     pub fn describe_floating_addresses(&self, nodes: &[NodeStatus]) -> Vec<FloatingAddress> {
-        let pool = self.get_catalog().list_floating_addresses();
-        let describe_address =
-            |&address| FloatingAddress { address, nodes: Vec::new(), connection_count: 0 };
-        let mut addresses: Vec<_> = pool.iter().map(describe_address).collect();
+        let pool = self.get_catalog().get_address_pool();
+        let describe_address = |(address, zone)| FloatingAddress {
+            address,
+            zone,
+            nodes: Vec::new(),
+            connection_count: 0,
+        };
+        let mut addresses: Vec<_> = pool.into_iter().map(describe_address).collect();
         for node in nodes {
             for (address, count) in
                 node.health.iter().flat_map(|health| &health.network.floating_addresses)
             {
-                if let Ok(index) = pool.binary_search(address) {
+                if let Ok(index) = addresses.binary_search_by_key(address, |other| other.address) {
                     addresses[index].nodes.push(node.member.name.clone());
                     addresses[index].connection_count += count;
                 }

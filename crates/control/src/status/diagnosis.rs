@@ -402,6 +402,7 @@ mod tests {
         let address = [192, 0, 2, 1].into();
         status.floating_addresses.push(cellswarm_api::FloatingAddress {
             address,
+            zone: None,
             nodes,
             connection_count: 0,
         });

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_delivery::{
-    CloseCause, Delivery, DropCause, Environment, FilterMatch, FilterStart, Match, Message, Qos,
-    QueueKey, RecordChange, RecordStatus, Settings, StartTime, Uncertainty,
+    CloseCause, Delivery, DropCause, Environment, FilterMatch, FilterStart,
+    MAX_STORED_FILTER_COUNT, Match, Message, Qos, QueueKey, RecordChange, RecordStatus, Settings,
+    StartSource, StartTime, Uncertainty,
 };
 use cellswarm_types::{
-    CellName, ClockReading, ConsumerOwner, ConsumerReply, ConsumerRequest, Event, EventBatch,
-    EventPosition, Timestamp,
+    CellName, CellSelector, ClockReading, ConsumerOwner, ConsumerReply, ConsumerRequest, Event,
+    EventBatch, EventPosition, Timestamp,
 };
 use rand::RngExt;
 
@@ -66,6 +67,7 @@ pub struct State {
     pub is_loaded: bool,
     copy_end: Option<StartTime>,
     has_copy: bool,
+    removed_filters: Vec<FilterStart>,
     /// With the time at which each was made.
     writes: VecDeque<(Timestamp, RecordWrite)>,
     committed_revision: u64,
@@ -85,6 +87,17 @@ struct View<'a> {
 }
 
 impl State {
+    fn store_removal(&mut self, site: &mut Site, key: FilterKey) -> FilterStart {
+        let removal =
+            FilterStart::new_removal(key.compute_hash(), StartTime::new(&site.read_clock()));
+        for removals in [&mut site.record.removed_filters, &mut self.removed_filters] {
+            removals.retain(|other| other.hash != removal.hash);
+            removals.insert(0, removal);
+            removals.truncate(MAX_STORED_FILTER_COUNT);
+        }
+        removal
+    }
+
     fn push_write(&mut self, now: Timestamp, write: RecordWrite) -> u64 {
         self.writes.push_back((now, write));
         self.committed_revision + self.writes.len() as u64
@@ -116,6 +129,7 @@ impl Connection {
             is_loaded: options.is_shared,
             copy_end: None,
             has_copy: false,
+            removed_filters: Vec::new(),
             writes: VecDeque::new(),
             committed_revision: 0,
             downlink: VecDeque::new(),
@@ -139,6 +153,7 @@ impl Connection {
             }
             self.state.filters.entry(key).and_modify(|filter| filter.start = start);
         }
+        self.state.removed_filters = site.record.removed_filters.clone();
         for (&(is_abandoned, page_index), &page) in &site.record.pages {
             self.delivery.packet_ids.load_entry(match is_abandoned {
                 true => RecordChange::AbandonedIds { page_index, page },
@@ -168,7 +183,7 @@ impl Connection {
         let number = self.state.feed_count + 1;
         let is_unconfirmed = !self.state.is_loaded && !is_copied;
         let new = Filter {
-            hash: site.hash_filter(key),
+            hash: key.compute_hash(),
             start,
             start_number: number,
             replay_number: number,
@@ -194,12 +209,17 @@ impl Connection {
     pub fn subscribe_filter(&mut self, site: &mut Site, key: FilterKey) {
         let clock = site.read_clock().add_duration(Duration::from_millis(1));
         trace!(site, "{}: SUBSCRIBE {key:?}", self.state.epoch);
+        let State { options, is_loaded, epoch, filters, .. } = &self.state;
+        let is_new_pattern = key.cell_index.is_none() && !filters.contains_key(&key);
+        if is_new_pattern && *is_loaded && *epoch > 1 && !options.is_shared {
+            self.state.store_removal(site, key);
+        }
         self.add_filter(site, key, StartTime::new(&clock), false);
         let (start, options) = (self.state.filters[&key].start, self.state.options);
         if !options.is_shared {
             self.state.push_write(site.now, RecordWrite::Filter(key, Some(start)));
             if let Some(index) = key.cell_index {
-                let filter = FilterStart { hash: self.state.filters[&key].hash, start };
+                let filter = FilterStart::new(self.state.filters[&key].hash, start);
                 self.delivery.register_filter(
                     (&site.cells[index].name, None),
                     filter,
@@ -246,6 +266,10 @@ impl Connection {
                 && !is_restored(key)
             {
                 self.state.filters.remove(&key);
+                let cell = key.cell_index.map(|index| site.cells[index].name.clone());
+                let sources = Vec::from_iter(cell.map(CellSelector::Cell));
+                let removal = self.state.store_removal(site, key);
+                self.delivery.unregister_filter(&sources, removal);
                 self.handle_selection_change(site);
             }
         }
@@ -405,7 +429,12 @@ impl Environment for View<'_> {
                         start_number: filter.start_number,
                         replay_number: filter.replay_number,
                         is_unconfirmed: filter.is_unconfirmed,
+                        start_source: match filter.is_copied && !self.state.is_loaded {
+                            true => StartSource::Copy,
+                            false => StartSource::Connection,
+                        },
                         may_be_removed: false,
+                        has_single_cell: false,
                     },
                     route_index: 0,
                     route_addition: route.addition,
@@ -433,6 +462,10 @@ impl Environment for View<'_> {
         earlier
             .into_iter()
             .any(|(_, progress)| *progress != cellswarm_delivery::LegacyProgress::Finished)
+    }
+
+    fn list_removed_filters(&self) -> Vec<FilterStart> {
+        self.state.removed_filters.clone()
     }
 
     fn get_uncertainty(&self) -> Option<Uncertainty> {
@@ -511,6 +544,14 @@ impl Environment for View<'_> {
             Some(event) => _ = self.site.reported_events.insert((cell.id(), event.token)),
             None => _ = self.site.reported_topics.insert((cell.id(), topic.into()), self.site.now),
         }
+    }
+
+    fn get_process_id(&self) -> u64 {
+        0
+    }
+
+    fn is_process_alive(&self, _: u64) -> bool {
+        true
     }
 
     fn submit_request(&mut self, key: QueueKey, cell: &CellName, request: ConsumerRequest) {

@@ -243,8 +243,15 @@ fn member_sends_no_command_after_a_pause_beyond_its_lease() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
 #[should_panic(expected = "invariant 2")]
-fn known_issue_wildcard_that_returns_without_the_record_gets_earlier_commands() {
+fn wildcard_that_returns_needs_the_removal_in_the_consumer() {
+    cellswarm_types::mutation::set_active_mutation(Some("ignore_removed_filters"));
+    wildcard_that_returns_without_the_record_gets_no_earlier_command();
+}
+
+#[test]
+fn wildcard_that_returns_without_the_record_gets_no_earlier_command() {
     for seed in 0..8 {
         let (mut world, key) = (
             World::new(seed, RELIABLE, 1, 200),
@@ -256,7 +263,7 @@ fn known_issue_wildcard_that_returns_without_the_record_gets_earlier_commands() 
         world.run_for(1);
         world.emit_event(0, "dose", false, None);
         world.run_for(1);
-        // The next connection has not read the consumer, which therefore keeps the filter.
+        // The next connection removes the filter before it has read the consumer, which keeps it.
         world.connect_device(0, false);
         world.devices[0].connection.as_mut().unwrap().unsubscribe_filter(&world.site, key);
         world.run_for(1);
@@ -266,5 +273,33 @@ fn known_issue_wildcard_that_returns_without_the_record_gets_earlier_commands() 
         world.site.record.outage_end = Timestamp(u64::MAX);
         world.connect_device(0, true);
         world.run_for(5);
+        let missed_dose = (world.site.cells[0].name.id(), world.site.cells[0].log[1].token);
+        assert!(!world.devices[0].client.executed.contains(&missed_dose));
     }
+}
+
+#[test]
+#[should_panic(expected = "the dose from between its filters")]
+fn known_issue_wildcard_of_an_absent_device_returns_with_earlier_commands() {
+    let (mut world, key) =
+        (World::new(0, RELIABLE, 1, 200), FilterKey { cell_index: None, name: Some("dose") });
+    world.subscribe_filter(key);
+    world.connect_device(0, true);
+    world.run_for(1);
+    world.emit_event(0, "dose", false, None);
+    world.run_for(1);
+    // The cell does not answer, so it learns of the removal from no connection.
+    world.site.cells[0].outage_end = Timestamp(u64::MAX);
+    world.connect_device(0, false);
+    world.devices[0].connection.as_mut().unwrap().unsubscribe_filter(&world.site, key);
+    world.run_for(1);
+    world.devices[0].connection = None;
+    world.site.cells[0].outage_end = world.site.now;
+    let dose = (world.site.cells[0].name.id(), world.emit_event(0, "dose", false, None));
+    world.run_for(1);
+    world.site.record.outage_end = Timestamp(u64::MAX);
+    world.connect_device(0, true);
+    world.run_for(5);
+    let is_executed = world.devices[0].client.executed.contains(&dose);
+    assert!(!is_executed, "the device has executed the dose from between its filters");
 }

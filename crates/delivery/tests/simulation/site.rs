@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellswarm_delivery::{LegacyProgress, StartTime};
+use cellswarm_delivery::{FilterStart, LegacyProgress, StartTime};
 use cellswarm_types::{CellId, CellName, ClockReading, Timestamp};
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -17,6 +17,10 @@ pub struct FilterKey {
 }
 
 impl FilterKey {
+    pub fn compute_hash(self) -> u64 {
+        cellswarm_delivery::hash_topic(&format!("{self:?}"))
+    }
+
     pub fn matches_event(self, cell_index: usize, name: &str) -> bool {
         self.cell_index.is_none_or(|other| other == cell_index)
             && self.name.is_none_or(|other| other == name)
@@ -41,6 +45,7 @@ pub struct Record {
     pub outage_end: Timestamp,
     pub owner_epoch: u64,
     pub filters: BTreeMap<FilterKey, StartTime>,
+    pub removed_filters: Vec<FilterStart>,
     pub blocks: BTreeMap<u16, CellName>,
     pub pages: BTreeMap<(bool, u16), u128>,
     /// What an earlier release has stored.
@@ -68,8 +73,6 @@ pub struct Site {
     pub cells: Vec<Cell>,
     pub routes: Vec<Route>,
     pub record: Record,
-    /// A filter gets another text after each removal, because a consumer may still list the removed one.
-    pub removal_counts: BTreeMap<FilterKey, u32>,
     pub reported_events: BTreeSet<EventKey>,
     /// The time of the last report that names no event, by cell and topic.
     pub reported_topics: BTreeMap<(CellId, String), Timestamp>,
@@ -82,10 +85,6 @@ impl Site {
 
     pub fn find_cell_index(&self, name: &CellName) -> usize {
         self.cells.iter().position(|cell| cell.name == *name).expect("every cell exists")
-    }
-
-    pub fn hash_filter(&self, key: FilterKey) -> u64 {
-        cellswarm_delivery::hash_topic(&format!("{key:?} {:?}", self.removal_counts.get(&key)))
     }
 
     pub fn is_routed(&self, name: &str) -> bool {

@@ -66,7 +66,6 @@ impl World {
             cells: (0..cell_count).map(|index| Cell::new(index, capacity)).collect(),
             routes: routes.into(),
             record: Record::default(),
-            removal_counts: BTreeMap::new(),
             reported_events: Default::default(),
             reported_topics: Default::default(),
         };
@@ -309,7 +308,6 @@ impl World {
                     && device.filters.remove(&key).is_some()
                 {
                     connection.unsubscribe_filter(&self.site, key);
-                    *self.site.removal_counts.entry(key).or_default() += 1;
                 }
             }
             _ => self.toggle_route(),

@@ -632,8 +632,12 @@ impl PublishQueue {
             return Ok(());
         }
         let mut is_any_waiting = false;
+        // A zone that is cut off follows the routes that it knows, so that its other publishes have room.
+        let node = link.session.server.control.node();
+        let is_zone_cut_off = node.is_in_minority() && !node.is_isolated();
         for pending in &mut self.pending {
-            if pending.is_expendable() {
+            let is_unconfirmed = matches!(pending.route_state, RouteState::Unconfirmed(_));
+            if pending.is_expendable() || (is_zone_cut_off && is_unconfirmed) {
                 pending.accept_routes(&link.session);
             }
             is_any_waiting |= matches!(pending.route_state, RouteState::Unconfirmed(_));

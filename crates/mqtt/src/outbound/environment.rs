@@ -9,8 +9,8 @@ use bytes::Bytes;
 use cellswarm_api::{EVENT_GAP_PROPERTY, EVENT_ID_PROPERTY};
 use cellswarm_control::{Control, Deadline};
 use cellswarm_delivery::{
-    DropCause, Environment, GroupStart, Match, Message, Qos, QueueKey, RecordChange, RecordStatus,
-    Uncertainty,
+    DropCause, Environment, FilterStart, GroupStart, Match, Message, Qos, QueueKey, RecordChange,
+    RecordStatus, Uncertainty,
 };
 use cellswarm_types::{
     CellError, CellName, CellSelector, ClockReading, ConsumerReply, ConsumerRequest, ErrorCode,
@@ -229,6 +229,10 @@ impl Environment for ConnectionEnvironment<'_> {
         self.subscriptions.may_miss_command(cell, record, &self.read_clock())
     }
 
+    fn list_removed_filters(&self) -> Vec<FilterStart> {
+        self.subscriptions.removed_filters.list_committed()
+    }
+
     fn get_uncertainty(&self) -> Option<Uncertainty> {
         let (since, known_until) = self.subscriptions.get_uncertainty(self.link)?;
         Some(Uncertainty { since: self.convert_to_timestamp(since), known_until })
@@ -303,6 +307,20 @@ impl Environment for ConnectionEnvironment<'_> {
         {
             self.bridge.end_earlier_values(self.link, cell, topic, event);
         }
+    }
+
+    fn get_process_id(&self) -> u64 {
+        let server = &self.link.session.server;
+        let boot_count = server.get_incarnation().map_or(0, |incarnation| incarnation.boot_count);
+        server.control.node().get_replica_id().0.wrapping_add(boot_count)
+    }
+
+    fn is_process_alive(&self, process_id: u64) -> bool {
+        self.link.session.server.control.get_members().iter().any(|member| {
+            member.is_alive()
+                && member.profile.replica.0.wrapping_add(member.incarnation.boot_count)
+                    == process_id
+        })
     }
 
     fn submit_request(&mut self, key: QueueKey, cell: &CellName, request: ConsumerRequest) {

@@ -73,7 +73,7 @@ impl FilterState {
     }
 }
 
-/// From where the connection knows a filter and its start.
+/// From where the connection knows a filter and its start. This format is stored.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum FilterSource {
     /// A SUBSCRIBE. While the record is not loaded, that may have an earlier start.
@@ -83,6 +83,19 @@ pub enum FilterSource {
     /// A SUBSCRIBE that has repeated a filter of the copy.
     ClientAndCopy,
     Record,
+    /// The zone's copy of a filter of a record that is not loaded.
+    Zone,
+}
+
+impl FilterSource {
+    pub fn is_from_client(self) -> bool {
+        matches!(self, Self::Client | Self::ClientAndCopy)
+    }
+
+    /// True if the filter lasts only until the record is loaded.
+    pub fn is_copy(self) -> bool {
+        matches!(self, Self::Copy | Self::Zone)
+    }
 }
 
 /// Returns the share name of a shared subscription, and the filter without it.

@@ -10,7 +10,9 @@ mod filter;
 mod filter_list;
 mod group_starts;
 mod legacy_progress;
+mod removed_filters;
 mod subscriptions;
+mod zone_writer;
 
 use std::num::NonZeroU16;
 use std::task::{Context, Poll};
@@ -22,8 +24,11 @@ use cellswarm_delivery::{CloseCause, Delivery, RecordChange, Settings};
 use cellswarm_types::{CellError, CellName, ConsumerOwner, Update, UpdateKind};
 use environment::{ConnectionEnvironment, Reply, Requests};
 use feeds::Feeds;
-pub use filter::{StoredFilter, get_group, list_topics, select_cells, split_share_name};
+pub use filter::{
+    FilterSource, StoredFilter, get_group, list_topics, select_cells, split_share_name,
+};
 use futures_util::StreamExt;
+use futures_util::future::{OptionFuture, join};
 use rmqtt_codec::v5::{
     DisconnectReasonCode, Packet, PublishAck2, PublishAck2Reason, Subscribe, Unsubscribe,
 };
@@ -33,7 +38,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::MqttServer;
 use crate::connection::Link;
 use crate::session::Signal;
-use crate::session_store::{EntryKey, RecordCopy, decode_value};
+use crate::session_store::{EntryKey, RecordCopy, ZoneCopy, decode_value};
 use crate::wire::{CloseReason, create_release};
 
 /// Lets the node's other tasks run during a burst.
@@ -70,6 +75,12 @@ impl From<CloseCause> for CloseReason {
             ),
         }
     }
+}
+
+/// What a connection knows of its session besides the record.
+pub enum SessionCopy {
+    Replica(RecordCopy),
+    Zone(ZoneCopy),
 }
 
 pub struct Outbound {
@@ -129,10 +140,22 @@ impl Outbound {
         )
     }
 
-    /// Uses one replica's copy of a record that is not loaded.
-    pub fn load_record_copy(&mut self, link: &Link, copy: RecordCopy) -> Result<(), CellError> {
-        self.load_packet_ids(&copy.entries)?;
-        self.subscriptions.load_copy(link, &mut self.feeds, &copy)
+    /// Uses a copy of a record that is not loaded.
+    pub fn load_record_copy(
+        &mut self,
+        link: &mut Link,
+        copy: SessionCopy,
+    ) -> Result<(), CellError> {
+        match copy {
+            SessionCopy::Replica(copy) => {
+                self.load_packet_ids(&copy.entries)?;
+                self.subscriptions.load_copy(link, &mut self.feeds, &copy, FilterSource::Copy)
+            }
+            SessionCopy::Zone(copy) => {
+                self.load_packet_ids(&copy.entries)?;
+                self.subscriptions.load_zone_copy(link, &mut self.feeds, copy)
+            }
+        }
     }
 
     pub fn load_record(
@@ -231,8 +254,9 @@ impl Outbound {
         self.requests = Requests::default();
         let (delivery, mut environment) = self.split_environment(link);
         delivery.store_final_progress(&mut environment);
+        let zone_write = OptionFuture::from(self.subscriptions.finish_zone_copy(link));
         let requests = futures_util::stream::iter(self.requests.futures).flatten();
-        async { _ = timeout(FINAL_UPDATE_TIMEOUT, requests.count()).await }
+        async { _ = timeout(FINAL_UPDATE_TIMEOUT, join(requests.count(), zone_write)).await }
     }
 
     pub fn poll_progress(
@@ -244,6 +268,7 @@ impl Outbound {
             let (delivery, mut environment) = self.split_environment(link);
             delivery.handle_selection_change(&mut environment);
         }
+        self.subscriptions.poll_zone_copy(context, link);
         environment::request_throttling_wake(link);
         for _ in 0..MAX_UPDATES_PER_POLL {
             while self.poll_reply(context, link)? {}
@@ -268,6 +293,7 @@ impl Outbound {
         let is_registering = delivery.is_registering(&environment);
         let holds_packets =
             self.subscriptions.send_acknowledgements(link, &self.feeds, is_registering);
+        self.subscriptions.acknowledge_removals(link, &self.delivery);
         let (delivery, environment) = self.split_environment(link);
         let mut environment = ConnectionEnvironment { holds_packets, ..environment };
         let result = delivery.advance(&mut environment);

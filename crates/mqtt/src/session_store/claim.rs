@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_types::{CellError, ErrorCode, ReplicaId, SwarmTime};
+use cellswarm_types::{CellError, ErrorCode, SwarmTime};
 use parking_lot::Mutex;
 
 use super::{
@@ -41,8 +41,8 @@ pub struct ClaimRequest {
     pub provisional_epoch: Option<ConnectionEpoch>,
     /// The epoch of the last write, which may have succeeded without an answer.
     pub attempted_epoch: Mutex<Option<ConnectionEpoch>>,
-    /// The node of the open connection that such a write may have replaced.
-    pub previous_node: Mutex<Option<ReplicaId>>,
+    /// The owner that such a write may have replaced.
+    pub previous_owner: Mutex<Option<Owner>>,
 }
 
 pub struct Claim {
@@ -145,14 +145,15 @@ impl ClaimRequest {
         ];
         *self.attempted_epoch.lock() = Some(owner.epoch);
         if let Some(other) = previous.filter(|other| other.connection_id != self.connection_id) {
-            *self.previous_node.lock() = other.disconnect_time.is_none().then_some(other.node);
+            *self.previous_owner.lock() = Some(other);
         }
         match record.write_values(previous.as_ref(), writes).await {
             Err(error) if error.code == ErrorCode::Conflict => return Ok(None),
             result => result?,
         }
-        if let Some(node) = self.previous_node.lock().filter(|&node| node != owner.node) {
-            server.notify_previous_owner(node, record.client_key);
+        let is_open = |other: &Owner| other.disconnect_time.is_none() && other.node != owner.node;
+        if let Some(other) = self.previous_owner.lock().filter(is_open) {
+            server.notify_previous_owner(other.node, record.client_key);
         }
         if lacks_session {
             return Err(ErrorCode::InvalidRequest

@@ -14,6 +14,7 @@ mod local_wills;
 mod replica_copy;
 mod sweep;
 mod writer;
+mod zone_copy;
 
 use std::collections::HashSet;
 use std::num::NonZeroU16;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 pub use sweep::{Sweeper, start_sweeps};
 pub use writer::{RecordEvent, RecordWriter, Revision};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+pub use zone_copy::{ZoneCopy, replace_zone_copy};
 
 use crate::epoch::ConnectionEpoch;
 use crate::outbound::StoredFilter;
@@ -102,6 +104,10 @@ pub enum EntryKey {
     PacketIdBlock(u16),
     /// When a session of disk format 5 or earlier first resumed in a later one.
     MigrationTime,
+    /// The last filters that the session has removed, of those that could queue commands.
+    RemovedFilters,
+    /// A zone that may have a [`ZoneCopy`] of the session.
+    Zone(String),
 }
 
 impl EntryKey {
@@ -168,20 +174,19 @@ fn get_shard_cell(shard_index: usize) -> CellName {
 }
 
 /// Returns the keys that start with `prefix`, without it, and their values.
-async fn scan_shard(
+async fn scan_cell(
     control: &Control,
-    shard_index: usize,
+    cell: CellName,
     prefix: Bytes,
 ) -> Result<Vec<(Bytes, Bytes)>, CellError> {
     let (mut entries, mut after) = (Vec::new(), None);
     loop {
         let scan = Operation::Scan { prefix: prefix.clone(), after, max_bytes: MAX_PAGE_BYTES };
         let deadline = Deadline::after(OPERATION_TIMEOUT);
-        let page: StatePage =
-            match control.submit_operation(get_shard_cell(shard_index), scan, deadline).await {
-                Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
-                result => result?.decode_body()?,
-            };
+        let page: StatePage = match control.submit_operation(cell.clone(), scan, deadline).await {
+            Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
+            result => result?.decode_body()?,
+        };
         after = page.entries.last().map(|(key, _)| key.clone());
         entries.extend(
             page.entries.into_iter().map(|(key, value)| (key.slice(prefix.len()..), value)),
@@ -198,7 +203,7 @@ async fn list_owners(
     key_prefix: &[u8],
 ) -> Result<Vec<(ClientKey, Owner)>, CellError> {
     let prefix = [&encode_value(&KeyKind::Owner)[..], key_prefix].concat();
-    let entries = scan_shard(control, shard_index, prefix.into()).await?;
+    let entries = scan_cell(control, get_shard_cell(shard_index), prefix.into()).await?;
     entries
         .iter()
         .map(|(key, value)| Ok((decode_value(&[key_prefix, key].concat())?, decode_value(value)?)))
@@ -216,7 +221,9 @@ pub async fn list_stored_filters(
     let sessions =
         HashSet::<_>::from_iter(owners.map(|(client_key, owner)| (client_key, owner.session_id)));
     let mut filters = Vec::new();
-    for (key, value) in scan_shard(control, shard_index, encode_value(&KeyKind::Entry)).await? {
+    for (key, value) in
+        scan_cell(control, get_shard_cell(shard_index), encode_value(&KeyKind::Entry)).await?
+    {
         if let (client_key, session_id, EntryKey::Filter(text)) = decode_value(&key)?
             && sessions.contains(&(client_key, session_id))
         {
@@ -247,7 +254,12 @@ impl Record {
     }
 
     async fn scan_keys(&self, kind: KeyKind) -> Result<Vec<(Bytes, Bytes)>, CellError> {
-        scan_shard(&self.control, self.client_key.get_shard_index(), self.build_key(kind)).await
+        scan_cell(
+            &self.control,
+            get_shard_cell(self.client_key.get_shard_index()),
+            self.build_key(kind),
+        )
+        .await
     }
 
     async fn read_value<T: DeserializeOwned>(&self, kind: KeyKind) -> Result<Option<T>, CellError> {

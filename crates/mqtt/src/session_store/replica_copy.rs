@@ -33,7 +33,7 @@ pub struct RecordCopy {
 #[derive(Serialize, Deserialize)]
 pub struct ReplicaCopy {
     value_id: Option<ValueId>,
-    owner: Owner,
+    pub owner: Owner,
     record: RecordCopy,
 }
 

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellswarm_membership::{MIN_ZONE_MAJORITY, Mode};
 use cellswarm_types::{CellError, ErrorCode, ReplicaId};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -202,10 +204,33 @@ impl Shard {
         let clients = owners.iter().map(|(client_key, _)| *client_key).collect();
         match self.server.query_connected_clients(node, clients).await {
             Ok(connected) => owners.retain(|(client_key, _)| !connected.contains(client_key)),
-            Err(_) if self.server.is_isolated() => owners.clear(),
+            Err(_) if self.server.control.node().is_in_minority() => owners.clear(),
+            Err(_) if self.may_serve_in_zone(node).await => owners.clear(),
             Err(_) => owners.retain(|(_, owner)| !owner.is_process_alive(&self.server)),
         }
         owners
+    }
+
+    /// True if the silent `node` may still serve its clients, in a zone that is cut off.
+    async fn may_serve_in_zone(&self, node: ReplicaId) -> bool {
+        let (server, members) = (&self.server, self.server.control.get_members());
+        let Some(zone) = server.find_zone(node) else { return false };
+        let peers = members.iter().filter(|member| {
+            member.profile.zone.as_ref() == Some(&zone) && member.mode != Mode::Removed
+        });
+        if peers.clone().count() < MIN_ZONE_MAJORITY {
+            return false;
+        }
+        // Gossip reports the members of a zone one by one, at a cut and at a heal.
+        let live_peers = peers.filter(|peer| peer.is_alive() && peer.profile.replica != node);
+        let query_node = |peer| server.query_connected_clients(peer, Vec::new());
+        let peers = Vec::from_iter(live_peers.map(|peer| peer.profile.replica));
+        let replies = join_all(peers.into_iter().take(MAX_CONCURRENT_OPERATIONS).map(query_node));
+        if replies.await.iter().all(Result::is_err) {
+            return true;
+        }
+        sleep(RECONNECTION_GRACE_PERIOD).await;
+        query_node(node).await.is_ok()
     }
 
     /// Does whatever is due for a record whose connection has ended.

@@ -115,6 +115,11 @@ impl RecordWriter {
         !self.is_persistent || self.is_claimed()
     }
 
+    /// Once the record is loaded, returns those of its keys that this connection had deleted before.
+    pub fn take_deleted_keys(&mut self) -> BTreeSet<EntryKey> {
+        std::mem::take(&mut self.deleted_keys)
+    }
+
     /// Returns the time from which the batch in flight counts as stalled.
     pub fn get_stall_time(&self) -> Option<Instant> {
         self.stall_time
@@ -200,6 +205,9 @@ impl RecordWriter {
                 let Claim { owner, mut entries } = ready!(claim.poll_unpin(context))?;
                 self.state = State::Idle(owner);
                 let deleted_keys = std::mem::take(&mut self.deleted_keys);
+                let keys = entries.iter().map(|(key, _)| key);
+                self.deleted_keys =
+                    keys.filter(|key| deleted_keys.contains(key)).cloned().collect();
                 if let Some(changes) = &mut self.next_batch {
                     entries.retain_mut(|(key, stored)| match (changes.get_mut(key), &*key) {
                         (Some(Some(change)), EntryKey::Filter(_))

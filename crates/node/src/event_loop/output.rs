@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellswarm_membership::{Member, has_zone_majority};
 use cellswarm_runtime::{Event, IncomingCall, PeerCall, StateFile};
 use cellswarm_types::{CellError, ErrorCode, SinkAttempt, SinkOutcome};
 use tokio::sync::oneshot;
@@ -52,8 +53,12 @@ impl EventLoop {
         let members: Vec<_> = self.runtime.get_membership().list_members().cloned().collect();
         let placed_members = members.iter().filter(|member| member.is_in_placement());
         let live_count = placed_members.clone().filter(|member| member.is_alive()).count();
-        self.shared.lock_state().majority_margin =
-            live_count.saturating_sub(placed_members.count() / 2);
+        let zone = self.runtime.get_membership().get_local_member().profile.zone.clone();
+        let mut state = self.shared.lock_state();
+        state.majority_margin = live_count.saturating_sub(placed_members.count() / 2);
+        state.has_zone_majority = has_zone_majority(&members, zone.as_deref(), Member::is_alive);
+        state.zone = zone;
+        drop(state);
         self.shared.members.send_replace(Arc::new(members));
     }
 

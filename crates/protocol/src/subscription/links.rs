@@ -67,6 +67,11 @@ impl Links {
         self.indexes.retain(|_, other| *other != index);
     }
 
+    pub fn is_peer_responsive(&self, peer: ReplicaId) -> bool {
+        let link = self.indexes.get(&peer).and_then(|index| self.links.get(index));
+        link.is_some_and(|link| !link.is_unresponsive())
+    }
+
     /// Probes the next `count` links, in cyclic order.
     pub fn probe_links(&mut self, count: usize) {
         for _ in 0..count.min(self.links.len()) {

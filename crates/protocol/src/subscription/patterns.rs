@@ -13,6 +13,7 @@ use cellswarm_types::{
 };
 
 use super::catch_ups::CatchUpKey;
+use super::link::Link;
 use super::links::LinkIndex;
 use super::message::InterestChange;
 use super::registry::{Filter, PatternSubscription, Registry};
@@ -281,10 +282,16 @@ impl Subscriptions {
     pub(super) fn report_pattern_progress(&mut self, context: &Context, is_periodic: bool) {
         let links = &self.registry.links;
         let responsive_count = links.iter().filter(|(_, link)| !link.is_unresponsive()).count();
-        let is_unavailable = 2 * responsive_count <= context.environment.count_members()
-            || links
-                .iter()
-                .any(|(_, link)| POLL_INTERVAL * link.partitioned_poll_count >= PARTITION_TIMEOUT);
+        let is_in_minority = 2 * responsive_count <= context.environment.count_members();
+        // A zone that is cut off serves its own cells. Gossip takes long to report all other members.
+        let is_zone_cut_off = is_in_minority
+            && context.environment.has_zone_majority(&|peer| links.is_peer_responsive(peer));
+        let is_partitioned = |link: &Link| {
+            POLL_INTERVAL * link.partitioned_poll_count >= PARTITION_TIMEOUT
+                && !(is_zone_cut_off && context.environment.is_in_other_zone(link.peer))
+        };
+        let is_unavailable = (is_in_minority && !is_zone_cut_off)
+            || links.iter().any(|(_, link)| is_partitioned(link));
         for (&id, subscription) in &mut self.registry.patterns {
             let is_unresponsive = |index: &LinkIndex| links.get(*index).is_unresponsive();
             if subscription.is_starting() && subscription.unlisted_peers.iter().any(is_unresponsive)
@@ -308,7 +315,7 @@ impl Subscriptions {
             let position = subscription.resume_time.unwrap_or(subscription.start_time);
             let may_miss_cell = may_have_lost_cell(context, position)
                 && !is_mutation_active("checkpoint_passes_lost_replica_set");
-            if was_unavailable || may_miss_cell {
+            if was_unavailable || may_miss_cell || is_zone_cut_off {
                 subscription.available_since = context.now;
             }
             if is_unavailable && !was_unavailable {

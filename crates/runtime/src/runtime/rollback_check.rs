@@ -49,15 +49,27 @@ fn get_round_limit(liveness: Liveness) -> u32 {
     }
 }
 
-/// Returns the members nearest to `replica` on the ring of replica IDs, evicted ones last.
+/// Returns the members nearest to `replica` on the ring of replica IDs, evicted ones last. Up to half
+/// are the nearest of its zone, which are the only ones that answer while that is cut off.
 fn list_witnesses(membership: &Membership, replica: ReplicaId) -> Vec<&Member> {
     let mut members: Vec<_> = membership.list_members().collect();
     members.retain(|member| member.mode != Mode::Removed && member.profile.replica != replica);
     if members.len() > MAX_WITNESS_COUNT {
-        members.select_nth_unstable_by_key(MAX_WITNESS_COUNT, |member| {
+        let get_rank = |member: &&Member| {
             let distance = member.profile.replica.0.wrapping_sub(replica.0);
             (member.liveness == Liveness::Evicted, distance.min(distance.wrapping_neg()))
-        });
+        };
+        let mut zone_count = 0;
+        if let Some(zone) = membership.get_member(replica).and_then(|own| own.profile.zone.as_ref())
+        {
+            let is_outside = |member: &Member| member.profile.zone.as_ref() != Some(zone);
+            let inside_count = members.iter().filter(|member| !is_outside(member)).count();
+            zone_count = inside_count.min(MAX_WITNESS_COUNT / 2);
+            members.select_nth_unstable_by_key(zone_count, |member| {
+                (is_outside(member), get_rank(member))
+            });
+        }
+        members[zone_count..].select_nth_unstable_by_key(MAX_WITNESS_COUNT - zone_count, get_rank);
         members.truncate(MAX_WITNESS_COUNT);
     }
     members

@@ -1,11 +1,11 @@
 //! `/v1/addresses`: adds, lists and removes floating addresses.
 
 use axum::Json;
-use cellswarm_api::{AddressList, AddressPool, Scope, paths};
+use cellswarm_api::{AddressList, AddressPool, AddressQuery, Scope, paths};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, PathSegment};
+use crate::http::{ApiResult, Caller, PathSegment, QueryString};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -23,13 +23,17 @@ async fn list_addresses(caller: Caller) -> ApiResult<Json<AddressList>> {
 }
 
 /// Adds the unused IPv4 addresses `FIRST-LAST` to the pool of floating addresses.
-#[utoipa::path(put, path = paths::ADDRESS_RANGE, responses((status = OK, body = AddressPool)))]
+#[utoipa::path(put, path = paths::ADDRESS_RANGE, params(AddressQuery),
+    responses((status = OK, body = AddressPool)))]
 async fn add_addresses(
     caller: Caller,
     PathSegment(range): PathSegment,
+    QueryString(AddressQuery { zone }): QueryString<AddressQuery>,
 ) -> ApiResult<Json<AddressPool>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.add_floating_addresses(range.parse()?, caller.deadline).await?))
+    Ok(Json(
+        control.add_floating_addresses(range.parse()?, zone.as_deref(), caller.deadline).await?,
+    ))
 }
 
 /// Removes the floating addresses `FIRST-LAST`, and resets their connections.

@@ -16,6 +16,7 @@ mod mutations;
 mod outages;
 mod overload;
 mod partitions;
+mod rooms;
 mod rules;
 mod script;
 mod seeds;

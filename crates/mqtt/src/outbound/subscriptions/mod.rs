@@ -5,6 +5,8 @@
 //! A filter's start never changes, except that it restarts when its QoS rises from 0. A filter is removed
 //! only once the record has lost it, so it cannot return with commands that later events have passed.
 
+mod zone_copy;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_control::Reservation;
-use cellswarm_delivery::{Delivery, FilterMatch, FilterStart, Match, Qos, StartTime};
+use cellswarm_delivery::{Delivery, FilterMatch, FilterStart, Match, Qos, StartSource, StartTime};
 use cellswarm_node::is_under_memory_pressure;
 use cellswarm_types::{
     COMMAND_RETENTION_MS, CellError, CellName, CellSelector, ClockReading, Event, SwarmTime,
@@ -31,6 +33,8 @@ use super::filter::{
 };
 use super::filter_list::FilterList;
 use super::legacy_progress::LegacyRecord;
+use super::removed_filters::RemovedFilters;
+use super::zone_writer::ZoneWriter;
 use crate::connection::Link;
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
@@ -68,6 +72,7 @@ pub struct Subscriptions {
     /// Set once the filters exceed [`UNCHARGED_FILTER_COUNT`].
     reservation: Option<Box<Reservation>>,
     legacy: Option<Box<LegacyRecord>>,
+    zone_writer: Option<Box<ZoneWriter>>,
     /// When the connection began.
     pub start_time: StartTime,
     creation_time: Instant,
@@ -82,6 +87,7 @@ pub struct Subscriptions {
     /// The epoch of the session's first connection, or a lower bound of it.
     pub session_epoch: ConnectionEpoch,
     is_epoch_stored: bool,
+    pub removed_filters: RemovedFilters,
     /// True once a filter has topics other than the built-in ones.
     depends_on_routes: bool,
     /// Since when commands have been selected with routes that may be outdated.
@@ -115,6 +121,11 @@ fn find_entry<'a>(entries: &'a [(EntryKey, Bytes)], key: &EntryKey) -> Option<&'
     entries.iter().find(|(other, _)| other == key).map(|(_, value)| value)
 }
 
+fn create_removal(link: &Link, text: &str) -> FilterStart {
+    let clock = link.session.server.control.node().read_clock();
+    FilterStart::new_removal(hash_filter(text), StartTime::new(&clock))
+}
+
 fn get_swarm_time(start: &Option<StartTime>) -> Option<SwarmTime> {
     start.map(|start| start.swarm_time)
 }
@@ -129,6 +140,7 @@ impl Subscriptions {
             filters: FilterList::default(),
             reservation: None,
             legacy: None,
+            zone_writer: ZoneWriter::new(link),
             start_time,
             creation_time: link.now,
             min_start: Some(start_time),
@@ -140,6 +152,7 @@ impl Subscriptions {
                 false => terms.epoch,
             },
             is_epoch_stored: false,
+            removed_filters: RemovedFilters::default(),
             depends_on_routes: false,
             stale_routes_time: Cell::new(None),
             was_isolated: false,
@@ -217,6 +230,7 @@ impl Subscriptions {
         };
         self.acknowledgements.push(packet.into());
         self.store_session_epoch(link);
+        self.store_zone(link);
     }
 
     fn store_session_epoch(&mut self, link: &mut Link) {
@@ -279,6 +293,10 @@ impl Subscriptions {
             start_time: Some(start),
         };
         let was_removed = self.cancel_removal(text);
+        if was_removed && !self.removed_filters.is_empty() {
+            self.removed_filters.cancel_removal(hash_filter(text));
+            self.store_removed_filters(link);
+        }
         let (mut is_started, mut is_changed) = (false, true);
         if let Some(Filter { state, start_time, .. }) = previous {
             filter.state.start_number = state.start_number;
@@ -286,12 +304,11 @@ impl Subscriptions {
             is_started = state.options.qos != QoS::AtMostOnce || options.qos == QoS::AtMostOnce;
             if is_started {
                 filter.start_time = start_time;
-                if matches!(state.source, FilterSource::Copy | FilterSource::ClientAndCopy) {
+                if state.source.is_copy() || state.source == FilterSource::ClientAndCopy {
                     filter.state.source = FilterSource::ClientAndCopy;
                 }
             }
-            is_changed =
-                was_removed || state.source == FilterSource::Copy || state.options != options;
+            is_changed = was_removed || state.source.is_copy() || state.options != options;
         }
         let is_replayed = match requested.retain_handling {
             RetainHandling::AtSubscribe => true,
@@ -306,11 +323,17 @@ impl Subscriptions {
         if is_changed {
             let stored = StoredFilter { options, start_time: filter.start_time };
             self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &stored);
+            self.mark_zone_copy_outdated();
         }
         if !is_started {
             // Otherwise the first read of each cell shows where the filter starts.
             let has_pattern = sources.iter().any(|cells| matches!(cells, CellSelector::Pattern(_)));
             self.awaits_start |= has_queue || has_pattern;
+            // Consumers may have this filter from a connection whose SUBSCRIBE never reached the record.
+            if has_queue && has_pattern && link.terms.is_resumed && link.record.is_loaded() {
+                self.add_pending_removal(link, text);
+                self.removed_filters.commit_removal(hash_filter(text));
+            }
             self.start_deadline = self.start_deadline.max(Some(start_deadline));
         }
         for cells in sources {
@@ -318,7 +341,7 @@ impl Subscriptions {
                 && has_queue
                 && is_changed
             {
-                let registered = FilterStart { hash: hash_filter(text), start };
+                let registered = FilterStart::new(hash_filter(text), start);
                 delivery.register_filter(
                     (cell, get_group(text)),
                     registered,
@@ -350,8 +373,16 @@ impl Subscriptions {
         let mut revision = self.removals.back().map(|removal| removal.revision).unwrap_or_default();
         let (mut texts, mut status) = (Vec::new(), Vec::new());
         for text in &unsubscribe.topic_filters {
-            let is_present = self.filters.find_filter(text).is_some();
-            if is_present || (!link.record.is_loaded() && is_valid_filter(text)) {
+            let filter = self.filters.find_filter(text);
+            let is_present = filter.is_some();
+            if link.record.is_persistent()
+                && filter.is_some_and(|filter| filter.state.options.qos != QoS::AtMostOnce)
+            {
+                self.add_pending_removal(link, text);
+            }
+            // An earlier connection may have ended before the cells stored its removal of the filter.
+            let may_be_stored = !link.record.is_loaded() || !self.removed_filters.is_empty();
+            if is_present || (may_be_stored && is_valid_filter(text)) {
                 revision = link.record.delete_entry(EntryKey::Filter(text.to_string()));
                 texts.push(Box::from(&**text));
             }
@@ -370,6 +401,21 @@ impl Subscriptions {
         }
     }
 
+    fn add_pending_removal(&mut self, link: &mut Link, text: &str) {
+        if get_group(text).is_none() {
+            let sources = self.list_sources(link, text);
+            let has_pattern = sources.iter().any(|cells| matches!(cells, CellSelector::Pattern(_)));
+            self.removed_filters.add_pending(create_removal(link, text), has_pattern);
+            self.store_removed_filters(link);
+        }
+    }
+
+    fn store_removed_filters(&self, link: &mut Link) {
+        if link.record.is_loaded() {
+            link.record.put_entry(EntryKey::RemovedFilters, self.removed_filters.get_entry());
+        }
+    }
+
     fn remove_committed_filters(&mut self, link: &Link, mut delivery: Option<&mut Delivery>) {
         let committed = self
             .removals
@@ -377,14 +423,19 @@ impl Subscriptions {
             .take_while(|removal| link.record.is_committed(removal.revision));
         for text in Vec::from_iter(committed.flat_map(|removal| std::mem::take(&mut removal.texts)))
         {
-            let Some(filter) = self.filters.replace_filter(&text, None) else { continue };
+            if self.filters.replace_filter(&text, None).is_some() {
+                self.mark_zone_copy_outdated();
+            }
             let sources = self.list_sources(link, &text);
-            let has_queue =
-                link.record.is_persistent() && filter.state.options.qos != QoS::AtMostOnce;
+            let has_queue = !self.removed_filters.is_empty();
             if let Some(delivery) =
                 delivery.as_mut().filter(|_| has_queue && get_group(&text).is_none())
             {
-                delivery.unregister_filter(&sources, hash_filter(&text));
+                let removal = self.removed_filters.commit_removal(hash_filter(&text));
+                delivery.unregister_filter(
+                    &sources,
+                    removal.unwrap_or_else(|| create_removal(link, &text)),
+                );
             }
             self.release_sources(link, sources);
         }
@@ -397,14 +448,16 @@ impl Subscriptions {
         self.has_changes = true;
     }
 
-    /// Adds the filters of one replica of a record that is not loaded.
+    /// Adds the filters of a copy of a record that is not loaded.
     pub fn load_copy(
         &mut self,
         link: &Link,
         feeds: &mut Feeds,
         copy: &RecordCopy,
+        source: FilterSource,
     ) -> Result<(), CellError> {
-        self.load_entries(link, feeds, &copy.entries, FilterSource::Copy)?;
+        self.load_entries(link, feeds, &copy.entries, source)?;
+        self.mark_zone_copy_outdated();
         let starts = self
             .filters
             .list_filters()
@@ -426,6 +479,22 @@ impl Subscriptions {
         self.is_epoch_stored = find_entry(entries, &EntryKey::SessionEpoch).is_some();
         if let Some(time) = migration_time.filter(|_| !self.is_epoch_stored) {
             link.record.put_entry(EntryKey::MigrationTime, &time);
+        } else if !self.is_epoch_stored {
+            // The session has begun while its zone was cut off.
+            let epoch = self.zone_writer.as_ref().and_then(|writer| writer.session_epoch);
+            self.session_epoch = epoch.unwrap_or(self.session_epoch);
+        }
+        ZoneWriter::load_record(&mut self.zone_writer, link, entries);
+        self.store_zone(link);
+        for key in link.record.take_deleted_keys() {
+            if let EntryKey::Filter(text) = key
+                && self
+                    .removals
+                    .iter()
+                    .any(|removal| removal.texts.iter().any(|other| **other == text))
+            {
+                self.add_pending_removal(link, &text);
+            }
         }
         if self.filters.count_filters() > 0 {
             self.store_session_epoch(link);
@@ -454,7 +523,7 @@ impl Subscriptions {
             .filters
             .list_filters()
             .map(|filter| (filter.text.clone(), filter))
-            .partition(|(_, filter)| filter.state.source == FilterSource::Copy);
+            .partition(|(_, filter)| filter.state.source.is_copy());
         let (now, mut has_stored_filter) = (self.start_time.swarm_time, false);
         self.min_stored_time = now;
         for (key, value) in entries {
@@ -495,24 +564,23 @@ impl Subscriptions {
         let stored_epoch = find_entry(entries, &EntryKey::SessionEpoch)
             .map(|value| decode_value(value))
             .transpose()?;
+        self.removed_filters.load_entry(find_entry(entries, &EntryKey::RemovedFilters), now)?;
+        let is_recent = |time: &SwarmTime| now.saturating_sub(*time) < COMMAND_RETENTION_MS;
         let is_legacy = has_stored_filter && stored_epoch.is_none();
         if is_legacy || stored_epoch.is_some() {
-            let min_epoch = if source == FilterSource::Copy {
-                self.session_epoch
-            } else {
-                ConnectionEpoch::default()
-            };
+            let min_epoch =
+                if source.is_copy() { self.session_epoch } else { ConnectionEpoch::default() };
             self.session_epoch = min_epoch.max(stored_epoch.unwrap_or_default());
         }
         let migration_time =
             find_entry(entries, &EntryKey::MigrationTime).map(|value| decode_value(value));
         let migration_time: Option<SwarmTime> =
             migration_time.transpose()?.or(is_legacy.then_some(now));
-        let recent_time =
-            migration_time.filter(|&time| now.saturating_sub(time) < COMMAND_RETENTION_MS);
-        self.legacy = recent_time
+        self.legacy = migration_time
+            .filter(is_recent)
             .map(|time| LegacyRecord::decode(entries, time).map(Box::new))
             .transpose()?;
+        self.copy_legacy_entries(entries, migration_time);
         Ok(migration_time)
     }
 
@@ -550,7 +618,8 @@ impl Subscriptions {
         delivery: &mut Delivery,
     ) -> bool {
         self.remove_committed_filters(link, Some(delivery));
-        self.was_isolated |= !link.record.is_loaded() && link.session.server.is_isolated();
+        self.was_isolated |=
+            !link.record.is_loaded() && link.session.server.control.node().is_in_minority();
         if self.stale_routes_time.get().is_some() && !self.has_stale_routes(link) {
             self.stale_routes_time.set(None);
             self.has_changes = true;
@@ -643,9 +712,15 @@ impl Subscriptions {
                         source.map(|cells| cells.compute_id()),
                     )
                 });
+                let mut description = self.describe_filter(link, &filter);
+                description.has_single_cell = description.may_be_removed && {
+                    let captures = route.topic.match_filter(text, Captures::default());
+                    let source = captures.and_then(|captures| select_cells(route, &captures));
+                    description.group.is_none() && matches!(source, Some(CellSelector::Cell(_)))
+                };
                 matches.push(Match {
                     topic,
-                    filter: self.describe_filter(link, &filter),
+                    filter: description,
                     route_index,
                     route_addition: route.addition.map(|change| change.time),
                     route_removal,
@@ -683,6 +758,13 @@ impl Subscriptions {
                         && state.source == FilterSource::Client
                 }
             },
+            start_source: match state.source {
+                _ if record.is_loaded() => StartSource::Connection,
+                FilterSource::Client | FilterSource::Record => StartSource::Connection,
+                FilterSource::Copy | FilterSource::Zone => StartSource::Copy,
+                FilterSource::ClientAndCopy => StartSource::RepeatedCopy,
+            },
+            has_single_cell: false,
             // Only a node that sees a majority of the members sends UNSUBACK.
             may_be_removed: state.source == FilterSource::Copy
                 && (self.was_isolated || node.may_be_isolated()),
@@ -708,6 +790,7 @@ impl Subscriptions {
                 return false;
             } else if (self.awaits_start && self.is_filter_starting(link.now))
                 || is_registering
+                || self.zone_writer.as_ref().is_some_and(|writer| writer.is_writing(link.now))
                 || !(link.record.is_committed(self.revision)
                     || link.record.is_unavailable(link.now))
             {
@@ -721,9 +804,18 @@ impl Subscriptions {
                 .into_iter()
                 .for_each(|packet| _ = link.packets.queue_packet(packet));
         }
+        false
+    }
+
+    /// An UNSUBACK is sent once the record, its zones and the filter's cells have stored the removal.
+    pub fn acknowledge_removals(&mut self, link: &mut Link, delivery: &Delivery) {
         while let Some(removal) = self.removals.front()
+            && self.acknowledgements.is_empty()
             && removal.texts.is_empty()
             && link.record.is_committed(removal.revision)
+            && !delivery.is_unregistering()
+            && (self.removed_filters.is_empty()
+                || self.zone_writer.as_ref().is_none_or(|writer| writer.is_settled()))
         {
             // The majority of a partition sends commands to the filters in its copy of the record.
             if link.record.is_persistent() && link.session.server.control.node().may_be_isolated() {
@@ -733,6 +825,5 @@ impl Subscriptions {
                 link.packets.queue_packet(Packet::from(removal.acknowledgement));
             }
         }
-        false
     }
 }

@@ -1,0 +1,159 @@
+//! Keeps the [`ZoneCopy`] of a persistent session current, and deletes those of the zones that it has left.
+
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellswarm_types::{CellError, SwarmTime};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, try_join_all};
+use tokio::time::Instant;
+
+use super::filter::{Filter, FilterSource, StoredFilter};
+use crate::connection::Link;
+use crate::epoch::ConnectionEpoch;
+use crate::session_store::{EntryKey, ZoneCopy, replace_zone_copy};
+
+/// After a write has been in flight for this long, a SUBACK no longer waits for it.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A copy lacks the filters beyond this size.
+const MAX_COPY_BYTES: usize = 32 << 10;
+/// The encoded size of a filter without its text, or of an entry without its value.
+const BYTES_PER_ITEM: usize = 32;
+
+#[derive(Default)]
+pub struct ZoneWriter {
+    /// This node's zone.
+    zone: Option<String>,
+    is_zone_recorded: bool,
+    /// The progress that an earlier release has stored, without which the filters would repeat commands.
+    pub legacy_entries: Vec<(EntryKey, Bytes)>,
+    /// That of the loaded copy.
+    pub session_epoch: Option<ConnectionEpoch>,
+    pub is_outdated: bool,
+    /// The write in flight, and the time from which it counts as stalled.
+    write: Option<(BoxFuture<'static, Result<(), CellError>>, Instant)>,
+    /// Returns the zones whose copies it has deleted.
+    deletion: Option<BoxFuture<'static, Result<Vec<String>, CellError>>>,
+}
+
+impl ZoneWriter {
+    /// Returns `None` unless the session is persistent and this node has a zone.
+    pub fn new(link: &Link) -> Option<Box<Self>> {
+        let zone = link.session.server.control.node().get_zone();
+        (zone.is_some() && link.record.is_persistent())
+            .then(|| Self { zone, ..Self::default() }.into())
+    }
+
+    /// Starts to delete the copies of the other zones that the record names in `entries`.
+    pub fn load_record(writer: &mut Option<Box<Self>>, link: &Link, entries: &[(EntryKey, Bytes)]) {
+        let mut zones = Vec::from_iter(entries.iter().filter_map(|(key, _)| match key {
+            EntryKey::Zone(zone) => Some(zone.clone()),
+            _ => None,
+        }));
+        if let Some(writer) = writer
+            && let Some(zone) = &writer.zone
+        {
+            writer.is_outdated = true;
+            writer.is_zone_recorded = zones.extract_if(.., |other| other == zone).count() > 0;
+        }
+        if zones.is_empty() {
+            return;
+        }
+        let (session, epoch) = (link.session.clone(), link.terms.epoch);
+        let delete_copy = move |zone: String| {
+            let (control, client_key) = (session.server.control.clone(), session.client_key);
+            async move {
+                let members = control.get_members();
+                if members.iter().any(|member| member.profile.zone.as_ref() == Some(&zone)) {
+                    let is_earlier =
+                        |stored: Option<&ZoneCopy>| stored.is_some_and(|copy| copy.epoch < epoch);
+                    replace_zone_copy(&control, (&zone, client_key), None, is_earlier).await?;
+                }
+                Ok(zone)
+            }
+        };
+        writer.get_or_insert_default().deletion =
+            Some(try_join_all(zones.into_iter().map(delete_copy)).boxed());
+    }
+
+    /// Returns this node's zone once, unless the record names it.
+    pub fn take_unrecorded_zone(&mut self) -> Option<String> {
+        self.zone.clone().filter(|_| !std::mem::replace(&mut self.is_zone_recorded, true))
+    }
+
+    pub fn needs_write(&self) -> bool {
+        self.is_outdated && self.zone.is_some() && self.write.is_none()
+    }
+
+    /// True if the zone's cell answers, but lacks a change.
+    pub fn is_writing(&self, now: Instant) -> bool {
+        self.write.as_ref().map_or(self.needs_write(), |(_, stall_time)| now < *stall_time)
+    }
+
+    /// True if no zone has a filter that the connection lacks.
+    pub fn is_settled(&self) -> bool {
+        !self.needs_write() && self.write.is_none() && self.deletion.is_none()
+    }
+
+    /// Adds `filters` to `copy`, as far as they fit, and starts to write it. `complete_time` applies if
+    /// all of them do.
+    pub fn start_write(
+        &mut self,
+        link: &Link,
+        mut copy: ZoneCopy,
+        filters: impl Iterator<Item = (Filter, FilterSource)>,
+        complete_time: SwarmTime,
+    ) {
+        let Some(zone) = self.zone.clone() else { return };
+        let entry_bytes = self.legacy_entries.iter().map(|(_, value)| BYTES_PER_ITEM + value.len());
+        let mut byte_count: usize = entry_bytes.sum();
+        if byte_count <= MAX_COPY_BYTES {
+            copy.entries.extend_from_slice(&self.legacy_entries);
+        }
+        copy.complete_time = complete_time;
+        for (Filter { text, state, start_time }, source) in filters {
+            byte_count += BYTES_PER_ITEM + text.len();
+            if byte_count > MAX_COPY_BYTES {
+                copy.complete_time = 0;
+                break;
+            }
+            copy.filters.push((text, StoredFilter { options: state.options, start_time }, source));
+        }
+        let (control, client_key) = (link.session.server.control.clone(), link.session.client_key);
+        let write = async move {
+            // The end of the connection is its last write, which a delayed one must not replace.
+            let get_order = |copy: &ZoneCopy| (copy.epoch, copy.disconnect_time.is_some());
+            let is_replaced = |stored: Option<&ZoneCopy>| {
+                stored.is_none_or(|stored| get_order(stored) <= get_order(&copy))
+            };
+            replace_zone_copy(&control, (&zone, client_key), Some(&copy), is_replaced).await
+        };
+        (self.write, self.is_outdated) = (Some((write.boxed(), link.now + STALL_TIMEOUT)), false);
+    }
+
+    pub fn take_write(&mut self) -> Option<BoxFuture<'static, Result<(), CellError>>> {
+        self.write.take().map(|(write, _)| write)
+    }
+
+    /// A copy that cannot be stored ends no connection, because only a cut-off zone needs it.
+    pub fn poll_requests(&mut self, context: &mut Context, link: &mut Link) {
+        let log_error = |error: &CellError| tracing::warn!(%error, "cannot update a zone's copy of an MQTT session");
+        if let Some((write, stall_time)) = &mut self.write {
+            if let Poll::Ready(result) = write.poll_unpin(context) {
+                _ = result.inspect_err(log_error);
+                self.write = None;
+            } else if link.now < *stall_time {
+                link.request_wake(*stall_time);
+            }
+        }
+        if let Some(Poll::Ready(result)) =
+            self.deletion.as_mut().map(|task| task.poll_unpin(context))
+        {
+            self.deletion = None;
+            for zone in result.inspect_err(log_error).into_iter().flatten() {
+                link.record.delete_entry(EntryKey::Zone(zone));
+            }
+        }
+    }
+}
