@@ -60,12 +60,15 @@ timer and a send, and all three counts were exact. A wait includes the client's 
 | 6 | 24 | 3,167 | 0.15 s | 70 s |
 | 24 | 96 | 22,754 | 0.51 s | 131 s |
 
-The nodes were processes without a board's limits.
+The nodes were processes without a board's limits. With a build that wrote the next value format before `finalize`, a node
+of the earlier version panicked, so the test can fail.
 
 ## What failed
 
 - `reboot` waited for its whole timeout if a node had died just before it listed the members. It now skips the node once
   gossip reports it.
+- It did the same if a node crashed and restarted during its drain, because a restart ends that mode. The mode is now set
+  once for each boot.
 - The first `finalize` took its target from the answering node's release. Through the last node of the old release it
   would have reported success.
 - A rolling reboot in the order of labels stopped the clock's reference, the longest-running node, in almost every batch

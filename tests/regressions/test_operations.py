@@ -21,7 +21,7 @@ import pytest
 from dev_cluster import BINARY
 from fault_swarm import get_node_flag
 from known_issues import check_known_issue, known_issue
-from support import pause_nodes, wait_until
+from support import pause_nodes, stop_process, wait_until
 
 FARM_SOURCE = """export const readOnly = ["getCounts"];
 const increment = (cell, key) => cell.state.put(key, (cell.state.get(key) ?? 0) + 1);
@@ -192,6 +192,25 @@ def test_reboot_ignores_a_restart_that_precedes_its_command(start_swarm, tmp_pat
         swarm.kill_nodes([first])
         swarm.restart_nodes([first])
         wait_until((tmp_path / second["name"]).exists)
+
+
+def test_drain_continues_after_a_restart_of_its_node(start_swarm):
+    swarm = start_swarm()
+    node, second, _, fourth, fifth = swarm.nodes
+    log_path = swarm.directory / f"{node['name']}.log"
+    with contextlib.ExitStack() as stack:
+        # Without a majority the node hands over no cell, so the command is still waiting.
+        with pause_nodes([second, fourth, fifth]):
+            arguments = [node["name"], "--wait-timeout", "40"]
+            process = stack.enter_context(spawn_command(swarm, "drain", *arguments))
+            wait_until(lambda: "mode=Draining" in log_path.read_text())
+            stop_process(process.pid)
+        swarm.kill_nodes([node])
+        swarm.restart_nodes([node])
+        wait_until(lambda: get_activity(swarm, node).get("hosted_cell_count"))
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 0
+    assert get_activity(swarm, node)["hosted_cell_count"] == 0
 
 
 def test_token_names_may_come_from_a_windows_text_file(start_swarm):

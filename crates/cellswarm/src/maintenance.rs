@@ -1,5 +1,6 @@
 //! The requests and the waiting that `drain`, `decommission` and `reboot` share.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -67,9 +68,16 @@ impl MaintenanceClient {
     /// Returns when the node hosts no cell.
     pub async fn drain_node(&self, name: &str) -> Result<MemberActivity> {
         self.set_mode(name, MemberMode::Draining).await?;
+        let drained_boot = RefCell::new(None);
         self.wait_until(async || {
             let activity @ MemberActivity { hosted_cell_count, .. } =
                 self.get_activity(name).await?;
+            // A restart ends the mode.
+            let boot = Some((activity.replica_id.clone(), activity.boot_count));
+            if *drained_boot.borrow() != boot {
+                self.set_mode(name, MemberMode::Draining).await?;
+                drained_boot.replace(boot);
+            }
             ensure!(hosted_cell_count == 0, "{name} still hosts {hosted_cell_count} cells");
             Ok(activity)
         })
