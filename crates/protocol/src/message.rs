@@ -29,6 +29,8 @@ pub enum Message {
     Pong {
         ping_sent_at_us: u64,
         can_vote: bool,
+        /// The sender has only the capacity that it reserves for repair.
+        is_full: bool,
     },
     /// Asks for the latest config of `cell`. Only a node that knows one answers.
     Locate {

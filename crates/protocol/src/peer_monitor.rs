@@ -32,6 +32,7 @@ struct PeerState {
     last_pong: Option<(Timestamp, bool)>,
     /// Of the last pong.
     round_trip: Duration,
+    is_full: bool,
     /// The times of the first and last of the pings since the last answer.
     unanswered: Option<(Timestamp, Timestamp)>,
 }
@@ -315,6 +316,14 @@ impl PeerMonitor {
     }
 
     /// True if `peer` recently answered a ping and reported a working disk.
+    pub fn record_capacity(&mut self, peer: ReplicaId, is_full: bool) {
+        self.peers.entry(peer).or_default().is_full = is_full;
+    }
+
+    pub fn is_full(&self, peer: ReplicaId) -> bool {
+        self.peers.get(&peer).is_some_and(|state| state.is_full)
+    }
+
     pub fn can_vote(&self, peer: ReplicaId, now: Timestamp) -> bool {
         self.get_last_pong(peer)
             .is_some_and(|(time, can_vote)| can_vote && now - time < PEER_OBSERVATION_LIFETIME)

@@ -412,14 +412,18 @@ impl Components {
                 Message::Pong {
                     ping_sent_at_us: sent_at_us,
                     can_vote: context.environment.is_disk_healthy(),
+                    is_full: replicas.is_full(context),
                 },
             ),
-            Message::Pong { ping_sent_at_us, can_vote } => context.node.peers.record_pong(
-                from,
-                can_vote,
-                Timestamp(ping_sent_at_us),
-                context.now,
-            ),
+            Message::Pong { ping_sent_at_us, can_vote, is_full } => {
+                context.node.peers.record_pong(
+                    from,
+                    can_vote,
+                    Timestamp(ping_sent_at_us),
+                    context.now,
+                );
+                context.node.peers.record_capacity(from, is_full);
+            }
             Message::Locate { cell } => {
                 if let Some(config) = replicas.get_config(cell) {
                     context.send(from, Message::Location { cell, config: config.into_owned() });

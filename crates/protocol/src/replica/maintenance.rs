@@ -71,6 +71,12 @@ fn encode_placement_version(context: &Context) -> Option<NonZeroU64> {
     NonZeroU64::new(context.environment.get_placement_version() + 1)
 }
 
+fn may_lose_member(context: &Context, members: &[ReplicaId]) -> bool {
+    members.iter().any(|&member| {
+        !matches!(context.get_status(member), PeerStatus::Stable | PeerStatus::Starting)
+    })
+}
+
 impl MaintenanceState {
     pub fn record_live_host(&mut self, now: Timestamp) {
         (self.host_seen_at, self.check_needed_since) = (Some(now), None);
@@ -490,13 +496,10 @@ impl Replica {
             live_members.clone().filter(|&&member| replication.is_current(member)).count();
         let is_moving = self.maintenance.is_moving(context.now);
         let members = &self.record.config().members;
-        let is_staying = |&member: &ReplicaId| {
-            !matches!(context.get_status(member), PeerStatus::Draining | PeerStatus::Degraded)
-        };
         if is_moving
             && context.environment.get_rule_revision() > 0
             && current_count == members.len()
-            && members.iter().all(is_staying)
+            && !may_lose_member(context, members)
         {
             return Some(PACED_MOVE_PRIORITY);
         }
@@ -551,14 +554,15 @@ impl Replica {
         let count_misplaced = |members: &[ReplicaId]| {
             context.environment.count_misplaced_members(name, members, &target)
         };
-        if let Some(next) = plan_next_config(
-            config,
-            &target,
-            is_minimal,
-            count_misplaced,
-            |member| context.can_vote(member),
-            is_current,
-        ) {
+        // A rule can select a zone that is too small for its cells, which would then lack replicas.
+        let can_join = |member| {
+            context.can_vote(member)
+                && (!context.node.peers.is_full(member)
+                    || may_lose_member(context, &config.members))
+        };
+        if let Some(next) =
+            plan_next_config(config, &target, is_minimal, count_misplaced, can_join, is_current)
+        {
             let rule_revision = next.rule_revision.max(context.environment.get_rule_revision());
             host.propose_seal(context, &mut self.record, Config { rule_revision, ..next });
             context.node.statistics.reconfigurations_total += 1;

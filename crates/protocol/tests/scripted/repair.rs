@@ -2,6 +2,7 @@
 
 use cellswarm_protocol::{Message, RegisterMessage};
 use cellswarm_types::PeerStatus;
+use cellswarm_types::memory::MemoryState;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::*;
@@ -41,6 +42,19 @@ fn idle_cell_moves_to_a_disjoint_target() {
     }
     let response = cluster.execute_request(9, create_call(CELL, "get", "")).unwrap();
     assert_eq!((&response.body[..], response.host), (&b"a"[..], get_replica(5)));
+}
+
+#[test]
+fn cell_moves_to_a_full_node_only_to_replace_a_lost_member() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let state = MemoryState { max_replica_count: Some(0), is_under_pressure: false };
+    cluster.nodes[5].protocol.set_memory_state(state);
+    cluster.set_target([0, 1, 2, 3, 5]);
+    cluster.run_for(20_000);
+    assert_eq!(cluster.get_record(0).unwrap().0.config.epoch, 0);
+    cluster.set_status(4, PeerStatus::Down);
+    cluster.run_for(5000);
+    assert!(cluster.get_record(0).unwrap().0.config.contains(get_replica(5)));
 }
 
 #[test]
