@@ -49,6 +49,8 @@ pub(crate) struct Versions {
     pub table: u64,
     pub placement: u64,
     pub snapshot: u64,
+    /// The value of `placement` after the last change of the rules.
+    pub rules: Option<u64>,
 }
 
 pub(crate) struct MemberTable {
@@ -206,8 +208,10 @@ impl MemberTable {
     }
 
     pub fn set_rules(&mut self, rules: Arc<PlacementRules>) {
-        self.versions.placement += u64::from(rules != self.rules);
-        self.rules = rules;
+        if rules != self.rules {
+            self.versions.placement += 1;
+            (self.rules, self.versions.rules) = (rules, Some(self.versions.placement));
+        }
     }
 
     pub fn get_rule_placement(&self) -> &RulePlacement {

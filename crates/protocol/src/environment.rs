@@ -144,6 +144,11 @@ pub trait Environment: Engine {
         0
     }
 
+    /// True if the placement has last changed because of the rules, and not of a member.
+    fn has_new_rules(&self) -> bool {
+        false
+    }
+
     /// True if those rules are the ones of `revision`, or later ones.
     fn has_rules_of_revision(&self, _revision: u64) -> bool {
         true

@@ -317,6 +317,10 @@ impl<E: Engine> Environment for Context<E> {
         self.membership.get_placement_rules().get_revision()
     }
 
+    fn has_new_rules(&self) -> bool {
+        self.membership.has_new_rules()
+    }
+
     fn has_rules_of_revision(&self, revision: u64) -> bool {
         self.membership.has_rules_of_revision(revision)
     }

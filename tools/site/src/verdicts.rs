@@ -103,7 +103,9 @@ pub fn get_repair_start_seconds(scenario: &Scenario) -> Option<f64> {
         (is_permanent || scenario.get_fault_period(fault).contains(&expiry_seconds))
             .then_some(expiry_seconds)
     });
-    expiry_times.chain(scenario.list_joins().map(|(seconds, _)| seconds)).min_by(f64::total_cmp)
+    let changes_rules = scenario.commands.iter().any(|line| line.starts_with("placement "));
+    let join_times = scenario.list_joins().map(|(seconds, _)| seconds);
+    expiry_times.chain(join_times).chain(changes_rules.then_some(0.0)).min_by(f64::total_cmp)
 }
 
 /// Returns the periods of partitions and of overload.

@@ -25,6 +25,12 @@ impl Membership {
         revision <= self.rule_catalog_revision
     }
 
+    /// True if the placement has last changed because of the rules, and not of a member.
+    pub fn has_new_rules(&self) -> bool {
+        let versions = self.table.get_versions();
+        versions.rules == Some(versions.placement)
+    }
+
     /// Returns the target of `cell` in order of host preference.
     pub fn select_target(&self, cell: &CellName) -> ReplicaSet {
         match self.table.get_rules().select_scope(cell) {

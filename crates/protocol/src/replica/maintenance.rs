@@ -236,7 +236,7 @@ impl Replica {
         self.maintenance.needs_move = target != *members
             && (target.first() != members.first()
                 || members.iter().all(|member| target.contains(member))
-                || self.needs_exact_target()
+                || self.needs_exact_target(context)
                 || context.environment.count_misplaced_members(
                     &self.record.header().name,
                     members,
@@ -245,8 +245,11 @@ impl Replica {
     }
 
     /// Nodes look for a system cell at its target, and a deleted cell becomes dormant only there.
-    fn needs_exact_target(&self) -> bool {
-        self.record.header().name.is_system() || self.record.header().status.is_deleted()
+    /// A new rule changes the host of most cells, so hardly any follower would be a neighbor.
+    fn needs_exact_target(&self, context: &Context) -> bool {
+        context.environment.has_new_rules()
+            || self.record.header().name.is_system()
+            || self.record.header().status.is_deleted()
     }
 
     fn start_optional_move(&mut self, context: &Context, budget: &mut MaintenanceBudget) {
@@ -524,8 +527,8 @@ impl Replica {
 
     /// Catches up lagging followers and, if `may_move`, takes one step toward the target.
     pub fn start_repair(&mut self, context: &mut Context, may_move: bool) {
-        let is_minimal =
-            self.maintenance.optional_move_deadline <= context.now && !self.needs_exact_target();
+        let is_minimal = self.maintenance.optional_move_deadline <= context.now
+            && !self.needs_exact_target(context);
         let Role::Host(host) = &mut self.role else { return };
         let config = self.record.config();
         for (rank, &member) in config.members.iter().enumerate() {

@@ -1,5 +1,7 @@
 //! Placement rules: moves under load, nodes that disagree, eviction, and unknown zones.
 
+use std::collections::BTreeSet;
+
 use cellswarm_checker::NodeIndex;
 use cellswarm_membership::Scope;
 use cellswarm_simulator::{Crash, LoadParameters, Parameters, Simulation};
@@ -210,6 +212,18 @@ fn cell_of_a_node_stays_in_its_zone_and_returns_to_that_node() {
     assert!(
         is_hosted_by_node(&simulation) && find_cell_outside(&simulation, &cells, &zone).is_none()
     );
+}
+
+#[test]
+fn node_rule_moves_the_followers_to_the_neighbors_of_the_new_host() {
+    let mut simulation = Simulation::new(Parameters { node_count: 24, ..Parameters::default() });
+    let cells = list_cells("node-4", 100);
+    call_cells(&mut simulation, 0, &cells, 1);
+    simulation.set_rules(&[("kv/{board}_*", Scope::Node("{board}"))]);
+    simulation.run_for(25 * SECOND);
+    let nodes = BTreeSet::from_iter(cells.iter().flat_map(|cell| simulation.list_members(cell)));
+    assert!(nodes.contains(&4) && nodes.len() == 7, "{nodes:?}");
+    call_cells(&mut simulation, 1, &cells, 2);
 }
 
 #[test]
