@@ -123,9 +123,16 @@ pub fn format_type_name(type_name: &str, cell_number: u64, type_count: u64) -> C
     }
 }
 
+/// The cells take the nodes in turn, and each round starts one node later. Otherwise a thread would
+/// publish to few nodes, and move the devices of a failed node only to those.
+pub(crate) fn select_node_index(cell_number: u64, node_count: usize) -> Option<usize> {
+    let number = cell_number as usize;
+    Some((number.checked_div(node_count)? % node_count + number % node_count) % node_count)
+}
+
 /// Returns `PREFIX-CELL`, or `PREFIX-NODE-CELL` with [`Workload::node_numbers`].
 pub fn format_instance_name(prefix: &str, cell_number: u64, node_numbers: &[usize]) -> String {
-    match (cell_number as usize).checked_rem(node_numbers.len()) {
+    match select_node_index(cell_number, node_numbers.len()) {
         Some(index) => format!("{prefix}-{}-{cell_number}", node_numbers[index]),
         None => format!("{prefix}-{cell_number}"),
     }

@@ -93,7 +93,8 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
     verdicts
 }
 
-/// Returns the end of the first grace period that expires while its boards are down, or the time of a join.
+/// Returns the end of the first grace period that expires while its boards are down, or the time of a
+/// join or of a change of rules.
 pub fn get_repair_start_seconds(scenario: &Scenario) -> Option<f64> {
     let faults = scenario.faults.iter().filter(|fault| fault.stops_nodes());
     let expiry_times = faults.filter_map(|fault| {

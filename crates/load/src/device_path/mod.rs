@@ -236,11 +236,11 @@ impl<T> DeviceTarget<T> {
     /// Returns the device at `offset` among those of the cell: its relay, then its probes.
     fn get_device(&self, cell_number: u64, offset: usize) -> &DeviceHandle {
         let (number, node_count) = (cell_number as usize, self.node_numbers.len());
-        if node_count == 0 {
+        let Some(node_index) = crate::workload::select_node_index(cell_number, node_count) else {
             return &self.devices[(number / self.thread_count + offset) % self.devices.len()];
-        }
+        };
         // The relay is on the next node.
-        let node_index = (number + usize::from(offset == 0)) % node_count;
+        let node_index = (node_index + usize::from(offset == 0)) % node_count;
         let turn =
             (number / node_count / self.thread_count + offset) % (self.devices.len() / node_count);
         &self.devices[turn * node_count + node_index]
