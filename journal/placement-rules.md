@@ -43,7 +43,7 @@ Through the loss of a strip at 30 of 60 s, one run each. The fixed task shows ho
 | 1,000/s | 8.9 | 148; 77% | 0.05; 0.05% | Held. The worst failover took 0.95 s. |
 | 1,200/s | 6.7 | 115; 71% | 0.18; 6.0% | The generator's fault, see below |
 | 1,200/s | 11.9 | 155; 96% | 0.41; 2.0% | Out of CPU, with 4.5% steal time |
-| 1,200/s | 9.9 | 153; 96% | 0.29; 4.8% | Out of CPU |
+| 1,200/s | 9.9 | 153; 95% | 0.29; 4.8% | Out of CPU |
 
 In the second run, 87% of the late messages entered at two boards. Each thread of the generator published to only two boards, so all devices
 of a failed board reconnected to one other. The cells now rotate over the boards. The host balancer was not the cause: it handed over 2 cells after the setup.
