@@ -249,3 +249,33 @@ fn compute_checksum(file: &mut impl BufRead, length: u64) -> Result<digest::Dige
     }
     Ok(checksum.finish())
 }
+
+#[cfg(test)]
+mod golden {
+    use cellswarm_golden::GoldenFile;
+    use cellswarm_types::version::MIN_CLUSTER_VERSION;
+
+    use super::*;
+
+    #[test]
+    fn matches_the_golden_backup() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("site.backup");
+        let mut writer = BackupWriter::create(&path, MIN_CLUSTER_VERSION).unwrap();
+        let manifest = Manifest {
+            types: vec![TypeRecord { type_name: "kv".into(), deployment: 2 }],
+            routes: [("route".into(), "{}".into())].into(),
+            time_zone: Some("UTC".into()),
+            floating_addresses: vec![[192, 0, 2, 1].into()],
+            ..Manifest::default()
+        };
+        let cell = CellRecord { name: "kv/a".parse().unwrap(), version: 3, value: "value".into() };
+        writer.write_record(&manifest).unwrap();
+        writer.write_record(&Bytes::from("module")).unwrap();
+        writer.write_record(&Some(cell)).unwrap();
+        writer.commit_file().unwrap();
+        let mut golden = GoldenFile::default();
+        golden.add_bytes("site.backup", &std::fs::read(path).unwrap());
+        golden.assert_unchanged("backup");
+    }
+}

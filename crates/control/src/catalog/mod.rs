@@ -16,6 +16,8 @@
 
 mod cache;
 mod cell;
+#[cfg(test)]
+mod golden;
 mod refresh;
 mod shard;
 mod snapshot;

@@ -3,6 +3,7 @@
 mod decoding;
 mod detection;
 mod genesis;
+mod golden;
 mod identity;
 mod lifecycle;
 mod measurements;

@@ -10,6 +10,8 @@
 
 mod claim;
 mod eviction;
+#[cfg(test)]
+mod golden;
 mod local_wills;
 mod replica_copy;
 mod sweep;

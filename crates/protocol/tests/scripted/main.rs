@@ -15,6 +15,7 @@ mod dormancy;
 mod effects;
 mod environment;
 mod flow_control;
+mod golden;
 mod host_balancing;
 mod hot_cell;
 mod large_writes;

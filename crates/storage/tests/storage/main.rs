@@ -4,6 +4,7 @@ mod conversion;
 mod corruption;
 mod crash;
 mod driver;
+mod golden;
 mod identity;
 mod maintenance;
 mod model;

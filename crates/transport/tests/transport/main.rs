@@ -1,6 +1,7 @@
 //! Tests of the public API on a simulated network.
 
 mod decoding;
+mod golden;
 mod handshake;
 mod messages;
 mod network;
