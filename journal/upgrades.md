@@ -59,6 +59,7 @@ timer and a send, and all three counts were exact. A wait includes the client's 
 | --- | --- | --- | --- | --- |
 | 6 | 24 | 3,167 | 0.15 s | 70 s |
 | 24 | 96 | 22,754 | 0.51 s | 131 s |
+| 24, on later code | 96 | 23,706 | 0.90 s | 132 s |
 
 The nodes were processes without a board's limits. With a build that wrote the next value format before `finalize`, a node
 of the earlier version panicked, so the test can fail.
@@ -81,3 +82,5 @@ of the earlier version panicked, so the test can fail.
   gets the mark only from the catalog or its next handshake.
 - `reboot --together` does not check free space before the permission. A board without it exits and changes nothing.
 - The check of a waiting node's release is its answer alone: `--expect-version` is compared after the conversion.
+- Untested: a waiting node's discovery beacon, a conversion under the real systemd watchdog, and MQTT sessions through a rolling upgrade.
+- The test-only version and the golden placements do not cover cells that a placement rule selects.
