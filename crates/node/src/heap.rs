@@ -2,6 +2,7 @@
 
 /// Without this, the memory of a past backlog would keep the node under pressure.
 pub fn release_free_pages() {
+    crate::CachingAllocator::release_cache();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: `malloc_trim` takes no pointer, and locks the allocator.
     unsafe {

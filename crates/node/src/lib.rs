@@ -4,6 +4,7 @@
 //! current-thread runtime: a request then crosses no thread except for the disk.
 
 mod address;
+mod allocation_cache;
 mod config;
 mod conversion;
 mod cpu_monitor;
@@ -23,6 +24,7 @@ mod time;
 mod versions;
 mod wall_clock;
 
+pub use allocation_cache::CachingAllocator;
 pub use cellswarm_protocol::ReplicaSummary;
 pub use cellswarm_runtime::{CalendarSource, DiskHealth, MAX_CALL_BYTES, TimeSettings};
 pub use config::NodeConfig;
