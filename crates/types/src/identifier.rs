@@ -100,6 +100,11 @@ pub struct CellName(Arc<str>);
 impl CellName {
     /// Validates the name of a user's cell.
     pub fn new(type_name: &str, instance_name: &str) -> Result<Self, CellError> {
+        Self::validate_parts(type_name, instance_name)?;
+        Ok(Self([type_name, "/", instance_name].concat().into()))
+    }
+
+    fn validate_parts(type_name: &str, instance_name: &str) -> Result<(), CellError> {
         validate_identifier("type name", type_name)?;
         if !(1..=MAX_INSTANCE_NAME_BYTES).contains(&instance_name.len())
             || instance_name.chars().any(|character| character == '/' || character.is_control())
@@ -110,7 +115,7 @@ impl CellName {
                  without '/' or control characters, and must not be '.' or '..'"
             )));
         }
-        Ok(Self([type_name, "/", instance_name].concat().into()))
+        Ok(())
     }
 
     /// Returns the system cell `$KIND/INSTANCE_NAME`.
@@ -176,7 +181,7 @@ impl FromStr for CellName {
             ErrorCode::InvalidRequest
                 .with_message(format!("cell \"{text:.80}\" must have the form TYPE/NAME"))
         })?;
-        Self::new(type_name, instance_name)
+        Self::validate_parts(type_name, instance_name).map(|()| Self(text.into()))
     }
 }
 

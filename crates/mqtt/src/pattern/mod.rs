@@ -61,9 +61,14 @@ impl Level {
     fn match_text<'a>(&'a self, text: &'a str, captures: &mut Captures<'a>) -> bool {
         match self {
             Self::Literal(literal) => literal == text,
-            Self::Capture { prefix, name, suffix } => text
-                .strip_prefix(prefix)
-                .and_then(|remainder| remainder.strip_suffix(suffix))
+            // An empty `String` has a dangling address, on which glibc's `memcmp` takes 100 times as long.
+            Self::Capture { prefix, name, suffix } => Some(text)
+                .and_then(
+                    |text| if prefix.is_empty() { Some(text) } else { text.strip_prefix(prefix) },
+                )
+                .and_then(
+                    |text| if suffix.is_empty() { Some(text) } else { text.strip_suffix(suffix) },
+                )
                 .filter(|value| !value.is_empty())
                 .is_some_and(|value| captures.get_or_insert(name, value) == value),
         }
