@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{CellError, ErrorCode};
 use futures_util::future::OptionFuture;
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet, PublishAck, PublishAck2};
@@ -177,6 +178,11 @@ impl Connection {
 
     /// Returns `Ok` when the client has closed the connection.
     pub fn poll_exchange(&mut self, context: &mut Context) -> Poll<Result<(), CloseReason>> {
+        prefetch_memory(self);
+        prefetch_memory(&*self.link.session);
+        prefetch_memory(&*self.link.timer);
+        self.outbound.as_deref().into_iter().for_each(prefetch_memory);
+        self.publishes.prefetch_queues();
         self.link.start_poll();
         if self.link.now > self.link.timer.deadline() + MAX_WAKE_LATENESS {
             return Err(CloseReason::new(

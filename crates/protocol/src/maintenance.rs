@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::move_pacer::{MovePacer, PACED_MOVE_PRIORITY};
 use crate::packing::PackedSweep;
 use crate::replica::{MaintenanceBudget, Replica};
-use crate::replica_table::ReplicaTable;
+use crate::replica_table::{MAX_PREFETCHED_CELLS, PrefetchDepth, ReplicaTable};
 use crate::subscription::Subscriptions;
 use crate::takeover::Takeovers;
 
@@ -149,7 +149,11 @@ impl Maintenance {
             });
         let mut budget = MaintenanceBudget { action_count, search_interval, allows_optional_move };
         let mut finding_count = 0;
-        for _ in 0..visit_count {
+        for visit_index in 0..visit_count {
+            if visit_index.is_multiple_of(MAX_PREFETCHED_CELLS) {
+                let cells = self.unvisited.iter().rev().take(visit_count - visit_index);
+                replicas.prefetch_cells(cells.copied(), PrefetchDepth::Followers);
+            }
             let Some(cell) = self.unvisited.pop_if(|_| budget.action_count > 0) else { break };
             // In a pass that outlasts the interval of host checks, each visit would start one, and a
             // candidate cannot be packed.

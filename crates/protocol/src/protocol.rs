@@ -17,7 +17,7 @@ use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::proxy::Proxies;
 use crate::replica::Replica;
-use crate::replica_table::ReplicaTable;
+use crate::replica_table::{PrefetchDepth, ReplicaTable};
 use crate::run_forecast::prepare_ready_cells;
 use crate::subscription::Subscriptions;
 use crate::{Environment, ReplicaSummary, RequestId, Settings, Statistics};
@@ -230,6 +230,11 @@ impl Protocol {
         let message_count = context.node.statistics.count_messages();
         context.node.scheduler.start_turn(context.now, queue_delay, message_count);
         components.replicas.wake_due_cells(context);
+        let local_cells = context.node.local_messages.iter().filter_map(|message| match message {
+            Message::Register { cell, .. } => Some(*cell),
+            _ => None,
+        });
+        components.replicas.prefetch_cells(local_cells, PrefetchDepth::Followers);
         components.process_ready_work(context);
         components.ingress.release_requests(context, &components.replicas);
         components.ingress.handle_timeouts(context, &components.replicas);
@@ -446,6 +451,8 @@ impl Components {
                 .decode_messages()
                 .for_each(|message| self.dispatch_message(context, from, message)),
             Message::Votes { id, missing_bits } => {
+                let cells = context.node.batching.list_batch_cells(id);
+                replicas.prefetch_cells(cells, PrefetchDepth::Followers);
                 let votes = context.node.batching.expand_votes(from, id, missing_bits);
                 votes
                     .into_iter()

@@ -5,7 +5,7 @@ use cellswarm_types::{Invocation, Request, RunCost};
 
 use crate::context::Context;
 use crate::delivery::get_request_cost;
-use crate::replica_table::ReplicaTable;
+use crate::replica_table::{MAX_PREFETCHED_CELLS, PrefetchDepth, ReplicaTable};
 
 /// A forecast takes no further cell once it has this many requests.
 const TARGET_REQUEST_COUNT: usize = 48;
@@ -31,7 +31,8 @@ pub(crate) fn prepare_ready_cells(context: &mut Context, replicas: &mut ReplicaT
         .min(scheduler.count_remaining_runs(context.node.statistics.count_messages()));
     let (mut busy_cells, mut cell_count, mut request_count) = (Vec::new(), 0, 0);
     for cell in scheduler.iter_ready_cells() {
-        if request_count >= target_count {
+        if request_count >= target_count || cell_count == MAX_PREFETCHED_CELLS && request_count == 0
+        {
             break;
         }
         let queued_count = replicas.get(cell).map_or(0, |replica| replica.count_queued_requests());
@@ -39,6 +40,7 @@ pub(crate) fn prepare_ready_cells(context: &mut Context, replicas: &mut ReplicaT
         request_count += queued_count.min(scheduler.get_step_limit(RunCost::Batchable));
         cell_count += 1;
     }
+    replicas.prefetch_cells(scheduler.iter_ready_cells().take(cell_count), PrefetchDepth::Poll);
     if request_count > 1 {
         let mut forecast = RunForecast { invocations: Vec::with_capacity(request_count), cost: 0 };
         busy_cells

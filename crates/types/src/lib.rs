@@ -24,6 +24,7 @@ mod outbox_quota;
 pub mod patch;
 mod pattern;
 mod peer;
+pub mod prefetch;
 mod quota;
 mod record;
 mod request;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, decode_next, encode_into};
+use crate::prefetch::Prefetch;
 use crate::{StoredBase, Table, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +74,15 @@ impl Value {
 
     pub fn estimate_memory_bytes(&self) -> usize {
         size_of::<Self>() + self.tables.iter().map(Table::estimate_memory_bytes).sum::<usize>()
+    }
+}
+
+impl Prefetch for Value {
+    /// Covers the sections that every call reads.
+    fn prefetch_level(&self, depth: usize) {
+        for section in [Section::State, Section::Metadata, Section::Senders] {
+            self[section].prefetch_level(depth);
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use cellswarm_types::{ErrorCode, Invocation, codec};
 
 use super::connection::Output;
-use super::exchange::{Exchange, TaskSettings};
+use super::exchange::{Exchange, TaskSettings, prefetch_excerpt};
 use super::protocol::HostCall;
 use crate::prepared_runs::{PreparedRun, PreparedRuns};
 use crate::run::{Budget, Limits};
@@ -29,7 +29,11 @@ impl<'a> Batch<'a> {
     pub fn send_tasks(prepared: &'a mut PreparedRuns, limits: Limits, output: &mut Output) -> Self {
         let PreparedRuns { invocations, runs, .. } = prepared;
         let mut batch = Self { invocations, runs, limits, ..Self::default() };
-        for (invocation, run) in std::iter::zip(batch.invocations, &*batch.runs) {
+        let tasks = std::iter::zip(batch.invocations, &*batch.runs);
+        for (invocation, run) in tasks.clone().filter(|(_, run)| !run.inherits_state) {
+            prefetch_excerpt(invocation, &run.deployment);
+        }
+        for (invocation, run) in tasks {
             batch.get_settings(run).append_task(invocation, &run.deployment, output);
         }
         batch.exchange = batch.create_next_exchange();

@@ -48,6 +48,13 @@ fn create_excerpt<'a>(
     StateExcerpt { id: state.get_content_id(), entries, is_complete, max_query_count }
 }
 
+/// Starts to load the entries that [`create_excerpt`] will read into the CPU cache.
+pub(super) fn prefetch_excerpt(invocation: &Invocation, deployment: &Deployment) {
+    let predictions = get_script(deployment).predicted_keys.lock();
+    let keys = predictions.get(&invocation.method).into_iter().flatten();
+    keys.for_each(|key| invocation.state.prefetch_key(key.as_bytes()));
+}
+
 fn get_script(deployment: &Deployment) -> &Arc<Script> {
     deployment.get_script().expect("only a compiled script is sent to a script process")
 }

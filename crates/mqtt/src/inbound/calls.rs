@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use cellswarm_control::Deadline;
 use cellswarm_node::TaggedResult;
+use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{
     CellError, CellId, CellName, CellResult, ErrorCode, MessageId, SenderKind, SwarmTime,
 };
@@ -88,6 +89,10 @@ pub struct CallQueue {
 }
 
 impl CallQueue {
+    pub fn prefetch_calls(&self) {
+        self.calls.iter().take(4).for_each(prefetch_memory);
+    }
+
     pub fn has_unavailable_cell(&self) -> bool {
         let mut cells = self.calls.iter().filter_map(|pending| pending.ordered_cell);
         cells.any(|cell| self.unavailable_cells.contains(&cell))

@@ -29,6 +29,7 @@ use call_order::CallOrder;
 pub use calls::CALL_TIMEOUT;
 use calls::{CallQueue, CallState};
 use cellswarm_control::Reservation;
+use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{CellId, ErrorCode, Expiry};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -244,6 +245,12 @@ impl PublishQueue {
 
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty() && self.resolution.is_none() && self.read_ahead.is_empty()
+    }
+
+    /// Starts to load the oldest publishes and calls into the CPU cache.
+    pub fn prefetch_queues(&self) {
+        self.pending.iter().take(2).for_each(prefetch_memory);
+        self.calls.prefetch_calls();
     }
 
     /// Returns the number of publishes that have been read ahead, and have not started.

@@ -26,10 +26,15 @@ use crate::message::{Accept, Message, RegisterMessage};
 const MAX_BATCH_REQUESTS: usize = u64::BITS as usize;
 /// The limit on the encoded requests. It leaves a packet room for the header and a few votes.
 pub(crate) const MAX_BATCH_BYTES: usize = 1344;
+const TYPICAL_BATCH_REQUESTS: usize = 16;
 const HAS_VERSION_STEP: u16 = 1 << 15;
 
 /// The high half of a [`CellId`].
 pub(crate) type CellPrefix = u32;
+
+pub(crate) fn get_cell_prefix(cell: CellId) -> CellPrefix {
+    (cell.0 >> CellPrefix::BITS) as CellPrefix
+}
 
 /// What a request and its vote have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +91,15 @@ impl BatchedRequest {
         Message::Register { cell, epoch, body }
     }
 
+    /// Completes an abbreviated subject from the `known` one of its cell.
+    fn restore_subject(&mut self, known: Subject) {
+        let number = self.change.as_ref().map_or(0, |change| {
+            let bit_count = if change.version_step == 1 { 7 } else { 15 };
+            restore_version(known.number, self.subject.number as u16, bit_count)
+        });
+        self.subject = Subject { number, ..known };
+    }
+
     fn extend_checksum(&self, checksum: u64) -> u64 {
         let Subject { cell, epoch, round, number } = self.subject;
         let change_hash =
@@ -139,17 +153,20 @@ impl Batch {
     }
 
     /// `find_subject` returns what this node has promised to the sender, with the accepted version.
-    /// Returns `None` if that does not restore every request.
+    /// Returns `None` if that does not restore every request. `prefetch_subject` gets each prefix earlier.
     pub(super) fn decode_requests(
         &self,
+        prefetch_subject: impl Fn(CellPrefix),
         find_subject: impl Fn(CellPrefix) -> Option<Subject>,
     ) -> Option<Vec<BatchedRequest>> {
         let input = &mut &self.requests[..];
-        let (mut packer, mut requests) = (DeltaPacker::default(), Vec::new());
+        let (mut packer, mut requests) =
+            (DeltaPacker::default(), Vec::with_capacity(TYPICAL_BATCH_REQUESTS));
         let (mut deltas, mut delta_ends) =
             (Vec::with_capacity(input.len() * 3 / 2), [0; MAX_BATCH_REQUESTS + 1]);
         while !input.is_empty() && requests.len() < MAX_BATCH_REQUESTS {
-            let (subject, version_step) = self.decode_subject(input, &find_subject)?;
+            let (subject, version_step) = self.decode_subject(input)?;
+            prefetch_subject(get_cell_prefix(subject.cell));
             let status = self.get_status(requests.len());
             let change = version_step.map(|version_step| Change {
                 version_step,
@@ -161,6 +178,9 @@ impl Batch {
             }
             requests.push(BatchedRequest { subject, change });
             delta_ends[requests.len()] = deltas.len();
+        }
+        for request in requests.iter_mut().filter(|_| self.is_abbreviated) {
+            request.restore_subject(find_subject(get_cell_prefix(request.subject.cell))?);
         }
         let deltas = Bytes::from(deltas);
         for (index, change) in
@@ -174,29 +194,26 @@ impl Batch {
             .then_some(requests)
     }
 
-    /// Returns the subject, and the version step of a write.
-    fn decode_subject(
-        &self,
-        input: &mut &[u8],
-        find_subject: impl Fn(CellPrefix) -> Option<Subject>,
-    ) -> Option<(Subject, Option<u8>)> {
-        let subject = if self.is_abbreviated {
-            find_subject(CellPrefix::from_le_bytes(decode_next(input).ok()?))?
+    /// Returns the subject, and the version step of a write. An abbreviated subject has only the
+    /// prefix of its cell and the low bits of its number.
+    fn decode_subject(&self, input: &mut &[u8]) -> Option<(Subject, Option<u8>)> {
+        let (cell, epoch, round) = if self.is_abbreviated {
+            let prefix = CellPrefix::from_le_bytes(decode_next(input).ok()?);
+            (CellId(u64::from(prefix) << CellPrefix::BITS), 0, 0)
         } else {
-            let (cell, epoch, round) = decode_next(input).ok()?;
-            Subject { cell, epoch, round, number: 0 }
+            decode_next(input).ok()?
         };
         let (number, version_step) = if !self.is_write {
-            return Some((Subject { number: 0, ..subject }, None));
+            return Some((Subject { cell, epoch, round, number: 0 }, None));
         } else if !self.is_abbreviated {
             decode_next(input).ok()?
         } else if u16::from(*input.first()?) << 8 & HAS_VERSION_STEP == 0 {
-            (restore_version(subject.number, (*input.split_off_first()?).into(), 7), 1)
+            ((*input.split_off_first()?).into(), 1)
         } else {
             let (low_bits, step): (_, u8) = decode_next(input).ok()?;
-            (restore_version(subject.number, u16::from_be_bytes(low_bits), 15), step)
+            (u16::from_be_bytes(low_bits).into(), step)
         };
-        Some((Subject { number, ..subject }, Some(version_step)))
+        Some((Subject { cell, epoch, round, number }, Some(version_step)))
     }
 
     fn get_status(&self, index: usize) -> ValueStatus {
@@ -213,7 +230,7 @@ impl Batch {
 fn encode_subject(request: &BatchedRequest, is_abbreviated: bool, output: &mut Vec<u8>) {
     let Subject { cell, epoch, round, number } = request.subject;
     if is_abbreviated {
-        output.extend_from_slice(&((cell.0 >> CellPrefix::BITS) as CellPrefix).to_le_bytes());
+        output.extend_from_slice(&get_cell_prefix(cell).to_le_bytes());
     } else {
         encode_into(&(cell, epoch, round), output);
     }

@@ -20,10 +20,10 @@ use std::time::Duration;
 pub use bundle::Bundle;
 use bundle::OpenBundles;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{LogPosition, ReplicaId, Timestamp, ValueStatus};
+use cellswarm_types::{CellId, LogPosition, ReplicaId, Timestamp, ValueStatus};
 pub use encoding::Batch;
 use encoding::{BatchedRequest, Change};
-pub(crate) use encoding::{CellPrefix, MAX_BATCH_BYTES, Subject};
+pub(crate) use encoding::{CellPrefix, MAX_BATCH_BYTES, Subject, get_cell_prefix};
 pub(crate) use request_bundle::RequestBundler;
 use smallvec::SmallVec;
 
@@ -74,6 +74,12 @@ impl Batching {
         let vote =
             self.expected_vote.take_if(|expected| expected.0 == peer && expected.1 == *message);
         vote.inspect(|_| self.vote_position = self.vote_position.max(position)).is_some()
+    }
+
+    /// Returns the cells that the sent batch `id` concerns.
+    pub fn list_batch_cells(&self, id: u64) -> impl Iterator<Item = CellId> {
+        let subjects = self.sent_batches.get(&id).into_iter().flat_map(|batch| &batch.subjects);
+        subjects.map(|subject| subject.cell)
     }
 
     /// Returns the votes of `peer` for its batch `id`, except those in `missing_bits`.
@@ -158,8 +164,10 @@ impl Context<'_> {
 
     /// Passes each request of `batch` to its replica, and answers `peer` with the mask.
     pub fn answer_batch(&mut self, replicas: &mut ReplicaTable, peer: ReplicaId, batch: &Batch) {
-        let Some(requests) = batch.decode_requests(|prefix| replicas.find_subject(peer, prefix))
-        else {
+        let Some(requests) = batch.decode_requests(
+            |prefix| replicas.prefetch_subject(prefix),
+            |prefix| replicas.find_subject(peer, prefix),
+        ) else {
             return self.send(peer, Message::BatchUnresolved);
         };
         let (mut missing_bits, mut has_vote) = (0u64, false);

@@ -30,6 +30,7 @@ use std::time::Duration;
 use admission::HostAdmission;
 pub(crate) use admission::{CreditDelay, is_flooded};
 use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::prefetch::Prefetch;
 use cellswarm_types::{
     Ballot, Config, DeltaBuilder, NextEpochStatus, ReplicaId, RunOutcome, Timestamp, ValueId,
     ValueStatus, Version,
@@ -118,6 +119,15 @@ pub(crate) struct Host {
     expected_delta_bytes: u32,
     pub event_gate: EventGate,
     handover: Option<Handover>,
+    /// True if the last poll has returned no time other than that of a retransmission.
+    awaits_only_votes: bool,
+}
+
+impl Prefetch for Host {
+    fn prefetch_level(&self, depth: usize) {
+        self.replication.prefetch_level(depth);
+        self.gate.prefetch_level(depth);
+    }
 }
 
 impl Host {
@@ -152,6 +162,7 @@ impl Host {
             expected_delta_bytes: 0,
             event_gate: EventGate::new(adopted.version),
             handover: None,
+            awaits_only_votes: false,
         }
     }
 
@@ -179,17 +190,30 @@ impl Host {
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
         self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
-        let poll_times = [
+        let proposal_time = self.propose_when_due(context, record);
+        let confirmation_time = self.gate.confirm_reads(context, record, &self.replication);
+        let retransmission_time = self.replication.retransmit(context, record);
+        let other_times = [
             execution_time,
-            self.propose_when_due(context, record),
-            self.gate.confirm_reads(context, record, &self.replication),
-            self.replication.retransmit(context, record),
+            proposal_time,
+            confirmation_time,
             self.submit_sends(context, record),
             self.query_sources(context, record),
             self.reorder_buffer.expire_streams(context),
             self.handover.as_ref().map(|handover| handover.ends_at),
         ];
-        poll_times.into_iter().flatten().min()
+        self.awaits_only_votes = other_times.iter().all(Option::is_none);
+        other_times.into_iter().chain([retransmission_time]).flatten().min()
+    }
+
+    /// True if an `Accepted` from `member` gives a poll no work, unless it commits a version.
+    pub fn expects_vote(&self, member: ReplicaId) -> bool {
+        self.handover.is_none() && self.replication.is_current(member)
+    }
+
+    /// True if votes have ended everything for which the last poll has returned a time.
+    pub fn has_no_timeouts(&self) -> bool {
+        self.awaits_only_votes && self.replication.is_acknowledged_by_all()
     }
 
     /// Handles the answer of the member at `rank` to one of this host's messages.

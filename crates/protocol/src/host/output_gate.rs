@@ -12,6 +12,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::prefetch::{Prefetch, prefetch_memory};
 use cellswarm_types::{CellResult, Timestamp, Version};
 use rustc_hash::FxBuildHasher;
 use smallvec::{SmallVec, smallvec};
@@ -59,6 +60,17 @@ pub(crate) struct OutputGate {
     confirm_sent_at: Timestamp,
     /// The fingerprint of the request whose answer left last.
     answered_request: u64,
+}
+
+impl Prefetch for OutputGate {
+    fn prefetch_level(&self, depth: usize) {
+        let Some(answer) = self.writes.front().or(self.reads.front()) else { return };
+        match depth {
+            1 => prefetch_memory(answer),
+            2 => prefetch_memory(&*answer.delivery.forwarded),
+            _ => prefetch_memory(answer.delivery.forwarded.request.cell.as_str()),
+        }
+    }
 }
 
 impl OutputGate {

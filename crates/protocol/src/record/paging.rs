@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cellswarm_types::codec::DecodeError;
+use cellswarm_types::prefetch::Prefetch;
 use cellswarm_types::{KeyRange, PageRead, Section, StoredBase, Timestamp, Value};
 
 use super::{DeferredMessage, Record, ValueSlot};
@@ -32,6 +33,20 @@ impl ResidentValue {
 
     pub fn get_deferred_messages(&mut self) -> Option<&mut Vec<DeferredMessage>> {
         self.pending_read.as_mut().map(|pending| &mut pending.messages)
+    }
+}
+
+impl Prefetch for ResidentValue {
+    fn prefetch_level(&self, depth: usize) {
+        self.value.prefetch_level(depth);
+    }
+}
+
+impl Prefetch for Record {
+    fn prefetch_level(&self, depth: usize) {
+        if let ValueSlot::Resident(resident) = &self.value {
+            resident.prefetch_level(depth);
+        }
     }
 }
 

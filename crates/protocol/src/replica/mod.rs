@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use candidate::{CampaignReason, Candidate};
 use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::prefetch::{Prefetch, prefetch_memory};
 use cellswarm_types::{Ballot, Epoch, ReplicaId, Timestamp, WorkClass};
 use maintenance::MaintenanceState;
 pub(crate) use maintenance::{HOST_CHECK_INTERVAL, MaintenanceBudget};
@@ -55,6 +56,20 @@ pub(crate) struct Replica {
     maintenance: MaintenanceState,
     /// True from a restart until the first accepted value.
     is_restored: bool,
+}
+
+impl Prefetch for Replica {
+    fn prefetch_level(&self, depth: usize) {
+        let Role::Host(host) = &self.role else { return };
+        host.prefetch_level(depth);
+        if depth == 1 {
+            prefetch_memory(self.record.header().name.as_str());
+        }
+        // Only a request reads the entries of the value.
+        if depth == 1 || !self.queue.is_empty() {
+            self.record.prefetch_level(depth);
+        }
+    }
 }
 
 impl Replica {

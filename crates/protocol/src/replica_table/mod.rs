@@ -5,17 +5,19 @@
 //! A node with no record of an epoch never votes in it, and never enters an epoch twice. So a
 //! tombstone stays for as long as the replica ID does.
 
+mod cell_map;
 mod packing;
+mod prefetch;
 mod value_cache;
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
+use cell_map::CellMap;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, Section,
     StoredCell, Timestamp, ValueId, ValueStatus,
 };
+pub(crate) use prefetch::{MAX_PREFETCHED_CELLS, PrefetchDepth};
 use rustc_hash::FxHashMap;
 
 use crate::batching::{CellPrefix, Subject};
@@ -63,6 +65,26 @@ impl Entry {
         })
     }
 
+    /// Returns false for a vote that commits nothing, as four of five do. It has no consequences.
+    fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        epoch: Epoch,
+        message: RegisterMessage,
+    ) -> bool {
+        let is_vote = matches!(message, RegisterMessage::Accepted { .. });
+        let host = self.replica.get_host().filter(|host| is_vote && host.expects_vote(from));
+        let committed = host.map(|host| host.replication.committed());
+        self.replica.handle_message(context, from, epoch, message);
+        let host = self.replica.get_host();
+        let Some(host) = host.filter(|host| committed == Some(host.replication.committed())) else {
+            return true;
+        };
+        self.scheduled_at.take_if(|_| host.has_no_timeouts());
+        false
+    }
+
     fn report_release(&mut self, context: &mut Context) {
         let is_hosting = self.replica.get_host().is_some_and(|host| host.event_gate.is_open());
         if std::mem::replace(&mut self.is_announced, is_hosting) && !is_hosting {
@@ -96,9 +118,7 @@ impl Entry {
 /// `get`, `iter` and `list_cells` omit the packed replicas.
 #[derive(Default)]
 pub(crate) struct ReplicaTable {
-    entries: FxHashMap<CellId, Box<Entry>>,
-    /// The keys of `entries`, for a search by prefix.
-    sorted_cells: BTreeSet<CellId>,
+    entries: CellMap<Box<Entry>>,
     tombstones: FxHashMap<CellId, Config>,
     packed: PackedTable,
     packed_timers: PackedTimers,
@@ -122,12 +142,10 @@ impl ReplicaTable {
     }
 
     fn insert_replica(&mut self, cell: CellId, replica: Replica) {
-        self.sorted_cells.insert(cell);
         self.entries.insert(cell, Entry::new(replica));
     }
 
     fn remove_entry(&mut self, cell: CellId) -> Option<Box<Entry>> {
-        self.sorted_cells.remove(&cell);
         self.entries.remove(&cell)
     }
 
@@ -148,9 +166,8 @@ impl ReplicaTable {
                 select_subject(cell, &config, promised, accepted)
             });
         subject.or_else(|| {
-            let cells = self.sorted_cells.range(first_cell..).copied();
-            cells.take_while(|&cell| has_prefix(cell)).find_map(|cell| {
-                let header = self.get(cell)?.record.header();
+            self.entries.scan_prefix(prefix).find_map(|(cell, entry)| {
+                let header = entry.replica.record.header();
                 select_subject(cell, &header.config, header.promised, header.accepted)
             })
         })
@@ -263,7 +280,9 @@ impl ReplicaTable {
     pub fn poll_cell(&mut self, context: &mut Context, cell: CellId) {
         let Some(entry) = self.entries.get_mut(&cell) else { return };
         entry.is_ready = false;
-        if let Some(time) = entry.replica.poll(context)
+        let poll_time = entry.replica.poll(context);
+        entry.scheduled_at.take_if(|_| poll_time.is_none() && entry.replica.get_host().is_some());
+        if let Some(time) = poll_time
             && entry.scheduled_at.is_none_or(|scheduled_at| time < scheduled_at)
         {
             entry.scheduled_at = Some(time);
@@ -284,6 +303,7 @@ impl ReplicaTable {
         deliveries: impl Iterator<Item = Delivery>,
     ) {
         self.wake_replica(cell);
+        self.prefetch_cells([cell], PrefetchDepth::Host);
         let Some(entry) = self.entries.get_mut(&cell) else {
             let status = match self.tombstones.get(&cell) {
                 None if self.is_full(context) => ReplyStatus::Full,
@@ -335,10 +355,11 @@ impl ReplicaTable {
             return;
         };
         self.wake_replica(cell);
-        if self.entries.contains_key(&cell) {
-            return self.update(context, cell, |replica, context| {
-                replica.handle_message(context, from, epoch, message)
-            });
+        if let Some(entry) = self.entries.get_mut(&cell) {
+            if entry.handle_message(context, from, epoch, message) {
+                self.update(context, cell, |_, _| {});
+            }
+            return;
         }
         let tombstone = self.tombstones.get(&cell).filter(|config| config.epoch >= epoch);
         match (message, tombstone) {

@@ -134,7 +134,9 @@ impl ReplicaTable {
                 entry.is_some_and(|entry| std::mem::take(&mut entry.is_in_eviction_queue))
             });
             for cell in &*cells {
-                self.entries.entry(*cell).and_modify(|entry| entry.is_in_eviction_queue = true);
+                if let Some(entry) = self.entries.get_mut(cell) {
+                    entry.is_in_eviction_queue = true;
+                }
             }
             cells.shrink_to(2 * cells.len());
         }

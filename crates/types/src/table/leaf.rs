@@ -9,6 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use crate::prefetch::prefetch_memory;
+
 pub(crate) type Entry<'a> = (&'a [u8], &'a [u8]);
 
 /// The offsets at which an entry's key and value end.
@@ -47,6 +49,12 @@ impl Leaf {
         }
         let key_prefix = entries.first().map_or(0, |(key, _)| get_key_prefix(key));
         Self { key_prefix, offsets, keys: keys.into(), values: values.into() }
+    }
+
+    pub fn prefetch_buffers(&self) {
+        prefetch_memory(&*self.offsets);
+        prefetch_memory(&*self.keys);
+        prefetch_memory(&*self.values);
     }
 
     pub fn len(&self) -> usize {

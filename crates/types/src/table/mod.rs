@@ -32,6 +32,7 @@ pub(crate) use start_keys::StartKeys;
 
 use crate::codec::serialize_bytes;
 use crate::mutation::is_mutation_active;
+use crate::prefetch::{Prefetch, prefetch_memory};
 
 /// The limit of a leaf in which an entry has been added, removed or resized.
 const MAX_LEAF_BYTES: usize = 1024;
@@ -75,6 +76,16 @@ impl Contents {
     }
 }
 
+impl Prefetch for Contents {
+    fn prefetch_level(&self, depth: usize) {
+        match &self.leaves[..] {
+            _ if depth > 1 => {}
+            [leaf] if !self.leaves.spilled() => leaf.prefetch_buffers(),
+            leaves => prefetch_memory(leaves),
+        }
+    }
+}
+
 /// An ordered map of byte strings. A clone shares the entries until either copy changes.
 ///
 /// # Panics
@@ -92,7 +103,20 @@ pub struct Table {
     memory_bytes: u32,
 }
 
+impl Prefetch for Table {
+    fn prefetch_level(&self, depth: usize) {
+        self.contents.prefetch_level(depth);
+        self.page_map.prefetch_level(depth);
+    }
+}
+
 impl Table {
+    /// Starts to load the leaf that would have `key` into the CPU cache.
+    pub fn prefetch_key(&self, key: &[u8]) {
+        let leaves = self.leaves();
+        leaves.get(find_leaf(leaves, key)).into_iter().for_each(Leaf::prefetch_buffers);
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
         self.require_key(key);
         self.get_resident(key)

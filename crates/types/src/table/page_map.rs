@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::change_log::{Change, ChangeLog};
 use super::{ALLOCATION_OVERHEAD_BYTES, StartKeys};
+use crate::prefetch::{Prefetch, prefetch_memory};
 use crate::{BaseLocation, StoredBase, Version};
 
 /// The most eviction passes for which an unused page stays.
@@ -75,6 +76,15 @@ pub(super) struct PageMap {
     /// The entries of the evicted pages. Each such page has at least one.
     pub evicted_entry_count: u32,
     pub evicted_byte_count: u32,
+}
+
+impl Prefetch for PageMap {
+    fn prefetch_level(&self, depth: usize) {
+        if depth == 1 {
+            self.start_keys.prefetch_buffers();
+            prefetch_memory(&*self.pages);
+        }
+    }
 }
 
 impl PageMap {

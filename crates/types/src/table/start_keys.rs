@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::leaf::compare_keys;
+use crate::prefetch::prefetch_memory;
 
 /// The lowest key of each range, in order. The first is the empty key.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +44,11 @@ impl StartKeys {
     pub fn find_prefix(&self, prefix: &[u8]) -> Range<usize> {
         let end = self.count_leading_keys(|key| key < prefix || key.starts_with(prefix));
         self.find_range(prefix)..end
+    }
+
+    pub fn prefetch_buffers(&self) {
+        prefetch_memory(&*self.bytes);
+        prefetch_memory(&*self.end_offsets);
     }
 
     pub fn shrink_to_fit(&mut self) {

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
+use cellswarm_types::prefetch::{Prefetch, prefetch_memory};
 use cellswarm_types::{Ballot, RecordUpdate, ReplicaId, Timestamp, ValueId, ValueStatus, Version};
 
 use crate::context::Context;
@@ -79,6 +80,15 @@ pub(crate) struct Replication {
     chain_bytes: usize,
     /// In the order of the config's members.
     followers: Box<[Follower]>,
+}
+
+impl Prefetch for Replication {
+    fn prefetch_level(&self, depth: usize) {
+        if depth == 1 {
+            prefetch_memory(&*self.followers);
+            self.chain.front().into_iter().for_each(prefetch_memory);
+        }
+    }
 }
 
 impl Replication {
@@ -390,21 +400,27 @@ impl Replication {
         self.chain.shrink_to_fit();
     }
 
+    /// Scaling only lengthens an interval, so it is omitted while the unscaled time is in the future.
     fn get_retry_time(&self, context: &Context, follower: &Follower) -> Option<Timestamp> {
         let since = follower.waiting_since.filter(|_| follower.replica != self.ballot.proposer)?;
-        let scale_interval = |interval| {
-            context
-                .scale_peer_timeout(follower.replica, interval)
-                .max(context.get_commit_duration() / 2)
+        let compute_time = |scale_interval: &dyn Fn(Duration) -> Duration| {
+            let for_commit = self
+                .commit_waiting_since
+                .map(|time| time.max(since) + scale_interval(COMMIT_RETRY_INTERVAL));
+            // Maintenance repeats the offer of a snapshot, at a rate that is limited over all cells.
+            let for_catch_up = (!follower.needs_snapshot
+                && follower.retry_count < MAX_CATCH_UP_RETRIES)
+                .then(|| since + scale_interval(CATCH_UP_RETRY_INTERVAL));
+            for_commit.into_iter().chain(for_catch_up).min()
         };
-        let for_commit = self
-            .commit_waiting_since
-            .map(|time| time.max(since) + scale_interval(COMMIT_RETRY_INTERVAL));
-        // Maintenance repeats the offer of a snapshot, at a rate that is limited over all cells.
-        let for_catch_up = (!follower.needs_snapshot
-            && follower.retry_count < MAX_CATCH_UP_RETRIES)
-            .then(|| since + scale_interval(CATCH_UP_RETRY_INTERVAL));
-        for_commit.into_iter().chain(for_catch_up).min()
+        match compute_time(&|interval| interval)? {
+            time if time > context.now => Some(time),
+            _ => compute_time(&|interval| {
+                context
+                    .scale_peer_timeout(follower.replica, interval)
+                    .max(context.get_commit_duration() / 2)
+            }),
+        }
     }
 
     /// A small `Accept` would overtake a large one and find a gap, so it waits for the transfer.
