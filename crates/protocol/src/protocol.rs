@@ -406,6 +406,7 @@ impl Components {
                 replicas.handle_request(context, Delivery::new(from, forwarded, context.now))
             }
             Message::Reply(mut reply) => {
+                ingress.prefetch_request(reply.number.counter);
                 proxies.record_reply(context, from, &mut reply);
                 match reply.return_path.pop() {
                     Some(previous_hop) => context.send(previous_hop, Message::Reply(reply)),

@@ -8,6 +8,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{PathDelay, Priority, ReplicaId, Timestamp};
 
 use crate::message_queue::{BatchPool, MessageQueue};
@@ -110,6 +111,16 @@ impl Peer {
             mtu: MtuDiscovery::default(),
             schedule: ScheduleEntry::default(),
         }
+    }
+
+    /// Starts to load what each packet reads into the CPU cache.
+    pub fn prefetch_state(&self) {
+        prefetch_memory(self);
+        prefetch_memory(&*self.sessions);
+        self.channels
+            .iter()
+            .filter_map(|channel| channel.sender.as_deref())
+            .for_each(prefetch_memory);
     }
 
     pub fn get_address(&self, now: Timestamp) -> SocketAddr {

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use admission::{Admission, Permit};
 use cellswarm_types::flow_control::PROGRESS_TIMEOUT;
+use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{
     CellId, CellResult, ErrorCode, MessageId, Operation, RateBucket, ReplicaId, ReplicaSet,
     Request, SenderId, SenderKind, Timestamp, WorkClass,
@@ -189,6 +190,19 @@ impl Ingress {
 
     pub fn count_requests(&self) -> usize {
         self.pending.len()
+    }
+
+    /// Starts to load what the end of request `counter` reads into the CPU cache.
+    pub fn prefetch_request(&self, counter: u64) {
+        let Some(pending) = self.pending.get(&counter) else { return };
+        prefetch_memory(&**pending);
+        prefetch_memory(pending.submission.request.cell.as_str());
+        // The lookups load their buckets at the same time.
+        std::hint::black_box((
+            self.counters_by_cell.get(&pending.cell),
+            self.routes.get(pending.cell),
+        ));
+        self.admission.get_flow(pending.cell).into_iter().for_each(prefetch_memory);
     }
 
     pub fn submit(

@@ -149,7 +149,8 @@ impl Transport {
         packet: &'a mut [u8],
     ) -> Result<(ReplicaId, Plaintext<'a>), DecryptError> {
         let id = self.session_table.get_peer(header.index).ok_or(DecryptError::NotAuthentic)?;
-        let session = self.peers.get_mut(&id).and_then(|peer| peer.find_session(header.index));
+        let peer = self.peers.get_mut(&id).inspect(|peer| peer.prefetch_state());
+        let session = peer.and_then(|peer| peer.find_session(header.index));
         Ok((id, session.ok_or(DecryptError::NotAuthentic)?.decrypt_packet(header, packet)?))
     }
 

@@ -41,6 +41,7 @@ impl Transport {
             return Err(SendError::TooLarge { message_bytes: message.len() });
         }
         let peer = self.peers.get_mut(&id).ok_or(SendError::UnknownPeer { peer: id })?;
+        peer.prefetch_state();
         let channel = &mut peer.channels[priority as usize];
         let datagram_bytes = peer.mtu.get_max_datagram_bytes();
         let frames_bytes = get_frame_capacity(datagram_bytes);
