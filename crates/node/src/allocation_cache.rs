@@ -12,6 +12,8 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
+use cellswarm_types::prefetch::prefetch_line;
+
 /// What `malloc` guarantees.
 const ALIGNMENT: usize = 2 * size_of::<usize>();
 const CLASS_STEP_BYTES: usize = 16;
@@ -64,7 +66,9 @@ impl Cache {
     fn pop_block(&self, class: SizeClass) -> Option<*mut u8> {
         let block = Some(self.heads[class.0].get()).filter(|block| !block.is_null())?;
         // SAFETY: the cache owns `block`, and `push_block` has written the address.
-        self.heads[class.0].set(unsafe { block.cast::<*mut u8>().read() });
+        let next_block = unsafe { block.cast::<*mut u8>().read() };
+        prefetch_line(next_block);
+        self.heads[class.0].set(next_block);
         self.byte_count.set(self.byte_count.get() - class.get_layout().size());
         Some(block)
     }

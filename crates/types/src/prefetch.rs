@@ -19,8 +19,9 @@ pub fn prefetch_memory<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts to load the cache line of `address`, which may be invalid.
 #[inline]
-fn prefetch_line(address: *const u8) {
+pub fn prefetch_line(address: *const u8) {
     #[cfg(any(target_arch = "x86_64", target_arch = "aarch64", target_arch = "arm"))]
     // SAFETY: these instructions are hints, which change no register or memory and never fault.
     unsafe {

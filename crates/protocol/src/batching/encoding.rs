@@ -166,7 +166,6 @@ impl Batch {
             (Vec::with_capacity(input.len() * 3 / 2), [0; MAX_BATCH_REQUESTS + 1]);
         while !input.is_empty() && requests.len() < MAX_BATCH_REQUESTS {
             let (subject, version_step) = self.decode_subject(input)?;
-            prefetch_subject(get_cell_prefix(subject.cell));
             let status = self.get_status(requests.len());
             let change = version_step.map(|version_step| Change {
                 version_step,
@@ -179,6 +178,7 @@ impl Batch {
             requests.push(BatchedRequest { subject, change });
             delta_ends[requests.len()] = deltas.len();
         }
+        requests.iter().for_each(|request| prefetch_subject(get_cell_prefix(request.subject.cell)));
         for request in requests.iter_mut().filter(|_| self.is_abbreviated) {
             request.restore_subject(find_subject(get_cell_prefix(request.subject.cell))?);
         }
