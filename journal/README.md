@@ -14,18 +14,22 @@ today's.
 - [Gossip](gossip.md): detecting failed nodes.
 - [Placement](placement.md): mapping cells to replicas across power domains and racks.
 - [Neighbors](neighbors.md): followers from a few peers, and what that costs in failures.
+- [Placement rules](placement-rules.md): cells in a zone or on a board, and the pace of their moves.
+- [Rooms](rooms.md): a zone that is cut off, and which copy of a session's filters decides.
 - [Discovery](discovery.md): one image for all boards, with changing addresses.
 
 ## Cells
 
 - [Engine](engine.md): running Wasm handlers.
 - [JavaScript](javascript.md): isolating scripts within a board's memory.
+- [Many types](many-types.md): types that share a JavaScript runtime.
 - [Bundling](bundling.md): imports and npm packages.
 - [Values](values.md): payload checks, and values that JSON would lose.
 - [Clocks](swarm-clock.md): durations and calendar time without a trusted clock.
 - [Timers](timers.md): failed timers and calendar timers.
 - [Sends](sends.md): any number of senders in bounded space.
 - [Outbox limits](outbox-limits.md): reserves, and finding cycles of sends.
+- [Sinks](sinks.md): sends and streams to HTTP endpoints.
 - [Subscriptions](subscriptions.md): pushing events instead of polling.
 - [Fallbacks](fallbacks.md): current values that expire into a safe state.
 - [Deleted cells](deleted-cells.md): keeping versions and deduplication in little memory.
@@ -48,6 +52,8 @@ today's.
 
 - [Catalog](catalog.md): distributing types, tokens and code.
 - [Backup](backup.md): a consistent copy of a live swarm.
+- [Undo and state versions](undo-and-state-versions.md): putting one cell back, and migrating it once on every site.
+- [Upgrades](upgrades.md): the last full restart, and the cluster version.
 - [Reboot](reboot.md): restarting a site without an outage.
 - [Status](status.md): counting cells without a quorum.
 
@@ -87,6 +93,8 @@ today's.
 - [Batched wake-ups](batched-wake-ups.md): a pause that follows the load.
 - [Run cost](run-cost.md): where the time of a TypeScript run goes.
 - [Hot cell capacity](hot-cell-capacity.md): clearing an outage's backlog with cold caches.
+- [Changing senders](changing-senders.md): a hot cell whose devices are replaced, and several hot cells on one host.
+- [Large writes](large-writes.md): overload by small calls with large changes.
 - [Load shedding](load-shedding.md): refusing calls on arrival, and goodput at 10 times the capacity.
 - [Large heals](large-heals.md): the work that grew with the swarm after a partition or blackout.
 - [Many cells](many-cells.md): 2,000 cells and 400 messages/s per board.
