@@ -44,6 +44,13 @@ A minority cannot keep queued commands and also honour an UNSUBACK that the othe
 A wrong guess: that a connection always loads its record before its first filter. A new session has no entries to load, so its record did not name its zone, and an
 UNSUBSCRIBE elsewhere left the zone's copy. The test of sessions after a reboot found that.
 
+## Runs
+
+The simulator cuts off one of three zones, or all, for an hour, with a reboot of two boards and one of the whole zone. It runs no MQTT.
+The four tests on real nodes (15 nodes, 3 zones, cuts of under a minute) all failed on a build with placement rules but without this change, and then passed ten times each.
+A first version of the control loop failed in 5 of 10 runs: its relays had wills, and their boards were killed just after their DISCONNECT. That fits a
+[known issue](bugs/k22-wills-and-mqtt5-limits.md), but was not traced. Those relays now have no wills.
+
 ## Changed tests
 
 | Test | Change |
