@@ -13,8 +13,8 @@ use cellswarm_types::{RateBucket, Timestamp};
 /// The factors of the rate per tick: while a shared link is full, while it is used soon after that, while
 /// it is used otherwise, and while it is unused.
 const DECREASE_FACTOR: f32 = 0.75;
-const SLOW_INCREASE_FACTOR: f32 = 1.06;
-const FAST_INCREASE_FACTOR: f32 = 1.3;
+const SLOW_INCREASE_FACTOR: f32 = 1.03;
+const FAST_INCREASE_FACTOR: f32 = 1.12;
 const IDLE_FACTOR: f32 = 0.98;
 const SLOW_INCREASE_DURATION: Duration = Duration::from_secs(15);
 

@@ -27,6 +27,7 @@ use crate::host_balancer::HostBalancer;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
 use crate::peer_monitor::PeerMonitor;
+use crate::replica_table::PatchBases;
 use crate::scheduler::Scheduler;
 use crate::subscription::Notice;
 use crate::{Environment, Settings, Statistics};
@@ -108,6 +109,7 @@ pub(crate) struct NodeState {
     /// The results of subscriptions' reads, by read ID.
     pub event_read_results: Vec<(u64, CellResult)>,
     pub scheduler: Scheduler,
+    pub patch_bases: PatchBases,
     pub memory: MemoryState,
     pub is_memory_exhausted: bool,
     pub is_link_saturated: bool,

@@ -69,6 +69,11 @@ pub trait Environment: Engine {
     /// from exactly the records appended so far. The protocol never repeats a request.
     fn request_value(&mut self, cell: CellId, load_id: u64);
 
+    /// Like [`Self::request_value`], but an earlier value of the cell will do if it is cheaper to read.
+    fn request_patch_base(&mut self, cell: CellId, load_id: u64) {
+        self.request_value(cell, load_id);
+    }
+
     /// Asks for a call of [`crate::Protocol::handle_read_pages`]. The protocol verifies the bytes.
     fn request_pages(&mut self, read_id: u64, read: PageRead);
 

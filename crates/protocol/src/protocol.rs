@@ -158,6 +158,9 @@ impl Protocol {
     ) {
         let (components, context) = &mut self.split(environment);
         context.node.scheduler.value_loads.finish_load(cell);
+        if context.node.patch_bases.is_loading(cell, load_id) {
+            return components.replicas.handle_patch_base(context, cell, value);
+        }
         let mut messages = Vec::new();
         components.replicas.update(context, cell, |replica, context| {
             messages = replica.finish_load(context, load_id, value)

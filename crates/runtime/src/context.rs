@@ -209,6 +209,10 @@ impl<E: Engine> Environment for Context<E> {
         self.disk.request_value(self.local.now, cell, load_id);
     }
 
+    fn request_patch_base(&mut self, cell: CellId, load_id: u64) {
+        self.disk.request_patch_base(self.local.now, cell, load_id);
+    }
+
     fn request_pages(&mut self, read_id: u64, read: cellswarm_types::PageRead) {
         self.disk.request_pages(self.local.now, read_id, read);
     }

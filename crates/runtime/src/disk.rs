@@ -96,6 +96,10 @@ impl DiskQueue {
         self.start_load(now, Command::Load { cell, load_id });
     }
 
+    pub fn request_patch_base(&mut self, now: Timestamp, cell: CellId, load_id: u64) {
+        self.start_load(now, Command::LoadPatchBase { cell, load_id });
+    }
+
     pub fn request_pages(&mut self, now: Timestamp, read_id: u64, read: PageRead) {
         self.start_load(now, Command::ReadPages { read_id, read });
     }

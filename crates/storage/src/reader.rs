@@ -1,23 +1,27 @@
 //! Loads values. The cells of a partition are loaded together after a takeover or a start, so the
 //! reader keeps the chunks of the partitions that it has used lately.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellId, PageRead, Value};
 
-use crate::StorageResult;
 use crate::cell_state::CellState;
-use crate::data_file::{Extent, IndexedChunk, StoredFile, locate_pages};
+use crate::data_file::{Extent, FileKind, FileNumber, IndexedChunk, StoredFile, locate_pages};
 use crate::memtable::Memtable;
 use crate::operation::Operation;
 use crate::partition::PartitionId;
 use crate::shared::{FoldPriority, Shared};
+use crate::{StorageResult, StoreOptions};
 
 /// A partition gets an early fold only after this many recent loads per cell. A takeover loads each
 /// cell once, and would only be slowed by the fold.
 const MIN_BUSY_LOADS_PER_CELL: u32 = 2;
+/// After this many recent loads of a partition, the rest of its cells will probably follow.
+const MIN_READAHEAD_LOAD_COUNT: u32 = 6;
+/// The transfer of a longer value could cost more than the chunks that make its patch base exact.
+const MAX_INEXACT_BASE_BYTES: u32 = 128 << 10;
 
 struct StoredParts {
     partition: PartitionId,
@@ -59,6 +63,20 @@ impl Chain {
         Self { cell, stored, logged_operations }
     }
 
+    /// Omits the changes of a short value with long chunks. A catch-up loads the cells of all partitions in random order,
+    /// and would read megabytes of chunks for each.
+    pub fn into_patch_base(mut self, options: &StoreOptions) -> Self {
+        if let Some(StoredParts { base: (_, extent), chunks, .. }) = &mut self.stored
+            && chunks.iter().map(|(_, chunk)| u64::from(chunk.length)).sum::<u64>()
+                > options.step_bytes / 4
+            && extent.length <= MAX_INEXACT_BASE_BYTES
+        {
+            chunks.clear();
+            self.logged_operations.clear();
+        }
+        self
+    }
+
     /// Returns the partition whose chunks the load reads.
     pub fn get_partition(&self) -> Option<PartitionId> {
         self.stored
@@ -75,6 +93,8 @@ struct CachedPartition {
     /// The reader's `load_count` at the last use.
     last_use: u64,
     load_count: u32,
+    /// The offsets of the blocks of bases that have been read ahead.
+    read_blocks: BTreeSet<(FileNumber, u32)>,
 }
 
 #[derive(Default)]
@@ -98,6 +118,7 @@ impl Reader {
             return Ok(shared.compute_state(&chain.logged_operations, report_progress));
         };
         let (file, extent) = &stored.base;
+        self.read_bases_ahead(shared, stored);
         let mut operations = file.read_entry(*extent)?.unwrap_or_else(encode_gap);
         let base_bytes = operations.len();
         if !stored.chunks.is_empty() {
@@ -122,6 +143,24 @@ impl Reader {
             }
         }
         Ok(state)
+    }
+
+    /// Brings the bases around that of `stored` into the page cache with one request, during a takeover.
+    /// A request for each base would cost more CPU than the rest of its load.
+    fn read_bases_ahead(&mut self, shared: &Shared, stored: &StoredParts) {
+        let ((file, extent), block_bytes) = (&stored.base, shared.options.step_bytes as u32 / 2);
+        let offset = extent.offset - extent.offset % block_bytes;
+        if file.descriptor.kind == FileKind::Fold
+            && let Some(cached) = self.partitions.get_mut(&stored.partition)
+            && cached.load_count >= MIN_READAHEAD_LOAD_COUNT
+            && cached.read_blocks.insert((extent.file, offset))
+        {
+            // The read of the base reports any error that concerns it.
+            let length = block_bytes.min(file.descriptor.footer_offset - offset);
+            if file.read_bytes(offset, length).is_ok() {
+                shared.directory.lock_statistics().readahead_bytes += u64::from(length);
+            }
+        }
     }
 
     fn read_chunks(

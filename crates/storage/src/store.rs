@@ -8,7 +8,7 @@ use crate::directory::Directory;
 use crate::identity::open_replica;
 use crate::log_writer::LogWriter;
 use crate::maintenance::Maintenance;
-use crate::reader::{Reader, read_pages};
+use crate::reader::{Chain, Reader, read_pages};
 use crate::shared::Shared;
 use crate::{
     BootHistory, FileSystem, NamedFiles, Origin, StorageError, StorageEvent, StorageResult,
@@ -90,8 +90,16 @@ impl Store {
 
     /// Like [`Self::load_value`], and returns what a damaged value held before its damage.
     pub fn load_last_valid_value(&self, cell: CellId) -> StorageResult<LoadedValue> {
-        let chain = self.writer.find_chain(cell);
-        let state = lock_mutex(&self.reader).load_state(&self.shared, &chain, &mut || {});
+        self.load_chain(&self.writer.find_chain(cell))
+    }
+
+    /// Performs a [`crate::Command::LoadPatchBase`].
+    pub fn load_patch_base(&self, cell: CellId) -> StorageResult<LoadedValue> {
+        self.load_chain(&self.writer.find_chain(cell).into_patch_base(&self.shared.options))
+    }
+
+    fn load_chain(&self, chain: &Chain) -> StorageResult<LoadedValue> {
+        let state = lock_mutex(&self.reader).load_state(&self.shared, chain, &mut || {});
         Ok(self.shared.record_failure(state)?.into_loaded_value())
     }
 

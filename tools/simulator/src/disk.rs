@@ -125,6 +125,11 @@ impl DiskDriver {
                 Command::ReadPages { read_id, read } => {
                     StorageEvent::PagesRead { read_id, bytes: self.store.read_pages(read) }
                 }
+                Command::LoadPatchBase { cell, load_id } => {
+                    self.store.load_patch_base(cell).map_or_else(StorageEvent::Failed, |value| {
+                        StorageEvent::Loaded { cell, load_id, value }
+                    })
+                }
                 Command::Load { cell, load_id } => self
                     .store
                     .load_last_valid_value(cell)

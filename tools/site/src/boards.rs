@@ -251,6 +251,8 @@ fn add_node_arguments(command: &mut Command, scenario: &Scenario, paths: &NodePa
         format!("--join={}", join_addresses.join(",")),
         format!("--power={}", member.power.unwrap_or_default()),
         format!("--rack={}", member.rack.unwrap_or_default()),
+        // The cgroup's limit may already be lifted for the setup when the node reads it.
+        format!("--memory-mib={}", MEMORY_LIMIT_BYTES >> 20),
         format!("--weight={}", member.weight),
         format!("--grace-period-seconds={}", scenario.grace_period_seconds),
     ]);

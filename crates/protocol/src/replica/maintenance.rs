@@ -324,7 +324,11 @@ impl Replica {
                     host.propose_status(context, &mut self.record, ValueStatus::Dormant);
                     return false;
                 }
-                header.is_dormant() && self.find_lagging_member(context).is_none()
+                let mut members = header.config.members.iter();
+                header.is_dormant()
+                    && members.all(|&member| {
+                        !context.is_alive(member) || host.replication.is_acknowledged_by(member)
+                    })
             }
             _ => false,
         }

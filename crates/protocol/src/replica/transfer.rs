@@ -15,7 +15,7 @@ use cellswarm_types::{CellId, Epoch, RecordHeader, ReplicaId, ValueId};
 use super::{Replica, Role};
 use crate::context::Context;
 use crate::message::{Message, RegisterMessage, Snapshot};
-use crate::record::Record;
+use crate::record::{DeferredMessage, Record};
 use crate::snapshot::{SnapshotPatch, create_signature};
 
 /// Asks `holder` for its record of `epoch`, as a patch against the encoded value `base`.
@@ -79,11 +79,10 @@ impl Replica {
             Some(base) => {
                 request_snapshot(context, holder, self.record.cell, epoch, &base, is_urgent)
             }
-            None => self.record.defer_message((
-                holder,
-                epoch,
-                RegisterMessage::Offer { accepted, is_urgent },
-            )),
+            None => self.await_patch_base(
+                context,
+                (holder, epoch, RegisterMessage::Offer { accepted, is_urgent }),
+            ),
         }
     }
 
@@ -122,7 +121,8 @@ impl Replica {
             return;
         }
         let Some(base) = self.encode_patch_base(context) else {
-            return self.record.defer_message((holder, epoch, RegisterMessage::Snapshot(snapshot)));
+            return self
+                .await_patch_base(context, (holder, epoch, RegisterMessage::Snapshot(snapshot)));
         };
         let Some((header, value)) = unpack_snapshot(context, holder, *snapshot, &base) else {
             return;
@@ -172,8 +172,18 @@ impl Replica {
     fn encode_patch_base(&mut self, context: &mut Context) -> Option<Bytes> {
         if self.record.is_damaged() {
             Some(Bytes::new())
+        } else if self.record.is_on_disk() {
+            context.node.patch_bases.loaded.take()
         } else {
             self.encode_stored_value(context)
+        }
+    }
+
+    fn await_patch_base(&mut self, context: &mut Context, message: DeferredMessage) {
+        if self.record.is_on_disk() {
+            context.load_patch_base(self.record.cell, message);
+        } else {
+            self.record.defer_message(message);
         }
     }
 

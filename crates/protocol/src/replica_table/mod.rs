@@ -7,6 +7,7 @@
 
 mod cell_map;
 mod packing;
+mod patch_bases;
 mod prefetch;
 mod value_cache;
 
@@ -17,6 +18,7 @@ use cellswarm_types::{
     Ballot, CellId, CellName, Config, Epoch, LogRecord, RecordHeader, ReplicaId, Section,
     StoredCell, Timestamp, ValueId, ValueStatus,
 };
+pub(crate) use patch_bases::PatchBases;
 pub(crate) use prefetch::{MAX_PREFETCHED_CELLS, PrefetchDepth};
 use rustc_hash::FxHashMap;
 

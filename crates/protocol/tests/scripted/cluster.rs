@@ -127,6 +127,13 @@ impl ScriptedCluster {
         }
     }
 
+    /// A host under memory pressure keeps no deltas for an absent follower, which then needs a snapshot.
+    pub fn set_memory_pressure(&mut self, index: usize, is_under_pressure: bool) {
+        let state =
+            cellswarm_types::memory::MemoryState { is_under_pressure, ..Default::default() };
+        self.nodes[index].protocol.set_memory_state(state);
+    }
+
     pub fn set_status(&mut self, index: usize, status: PeerStatus) {
         for node in &mut self.nodes {
             node.environment.statuses.insert(get_replica(index), status);

@@ -303,6 +303,7 @@ fn missing_vote_of_a_batch_would_commit_a_stale_write() {
 #[test]
 fn late_snapshot_would_overwrite_a_write() {
     let reads = run_both_variants("snapshot_overwrites_record", |cluster| {
+        cluster.set_memory_pressure(0, true);
         cluster.set_status(2, PeerStatus::Down);
         call_within(cluster, &[0, 1, 3, 4], "append", "b").unwrap();
         cluster.run_for(3000);

@@ -16,6 +16,7 @@ fn returning_replica_fetches_only_what_changed() {
     cluster.run_for(2000);
     cluster.nodes[4].is_running = false;
     cluster.set_status(4, PeerStatus::Down);
+    cluster.set_memory_pressure(0, true);
     cluster.call(0, "append_quietly", "b").unwrap();
     cluster.run_for(5000);
 
@@ -25,6 +26,59 @@ fn returning_replica_fetches_only_what_changed() {
     cluster.run_for(5000);
     assert_eq!(cluster.get_record(4), cluster.get_record(0));
     assert!(cluster.delivered_bytes < 6000, "catch-up moved {} bytes", cluster.delivered_bytes);
+    assert!(cluster.sum_statistic(|statistics| statistics.snapshot_bytes_total) > 0);
+}
+
+/// Node 4 misses writes of `lengths` bytes. Returns the bytes of snapshots with which it catches up.
+fn catch_up_after_reboot(lengths: &[usize]) -> u64 {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.run_for(2000);
+    cluster.nodes[4].is_running = false;
+    cluster.set_status(4, PeerStatus::Down);
+    for (index, &length) in lengths.iter().enumerate() {
+        let payload =
+            (0..length).map(|offset| xxh3_64(&(index << 16 | offset).to_le_bytes()) as u8);
+        cluster.call(0, "append_quietly", Vec::from_iter(payload)).unwrap();
+        cluster.run_for(3000);
+    }
+    cluster.restart_node(4);
+    cluster.set_status(4, PeerStatus::Stable);
+    cluster.run_for(5000);
+    assert!(cluster.get_record(4) == cluster.get_record(0), "the replicas diverged");
+    cluster.sum_statistic(|statistics| statistics.snapshot_bytes_total)
+}
+
+#[test]
+fn rebooted_replica_needs_a_snapshot_only_after_long_deltas() {
+    assert_eq!(catch_up_after_reboot(&[20; 10]), 0);
+    assert!(catch_up_after_reboot(&[20, 3000, 20]) > 0);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn backlog_must_not_skip_a_delta() {
+    assert_caught_mutation((|| _ = catch_up_after_reboot(&[20, 3000]), "backlog_skips_delta", ""));
+}
+
+#[test]
+fn host_keeps_few_deltas_for_a_replica_that_waits_for_its_snapshot() {
+    let [shorter, longer] = [20, 120].map(|write_count| {
+        let mut cluster = ScriptedCluster::with_active_host();
+        cluster.isolate_nodes(&[4]);
+        cluster.call(0, "append_quietly", [7; 3000]).unwrap();
+        cluster.run_for(5000);
+        cluster.set_filter(|_, _, message| match message {
+            Message::Register { body: RegisterMessage::Pull { .. }, .. } => Action::Drop,
+            _ => Action::Deliver,
+        });
+        for _ in 0..write_count {
+            cluster.call(0, "append_quietly", "b").unwrap();
+            cluster.run_for(1000);
+        }
+        let protocol = cluster.nodes.swap_remove(0).protocol;
+        -allocation_counter::measure(|| drop(protocol)).bytes_current
+    });
+    assert!(longer < shorter + 4000, "{shorter} and then {longer} bytes");
 }
 
 #[test]

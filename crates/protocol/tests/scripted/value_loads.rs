@@ -86,6 +86,7 @@ fn calls_beyond_the_rate_of_loads_are_refused_and_leave_no_backlog() {
 fn catch_up_of_a_returning_node_queues_few_loads() {
     let mut cluster = create_cluster();
     cluster.nodes[4].is_running = false;
+    cluster.set_memory_pressure(0, true);
     for first_index in (0..300).step_by(30) {
         let calls = (first_index..first_index + 30)
             .map(|index| create_call(&get_cell_name(index), "append", "b"));
@@ -94,6 +95,7 @@ fn catch_up_of_a_returning_node_queues_few_loads() {
         }
     }
     cluster.run_for(3000);
+    cluster.set_memory_pressure(0, false);
     cluster.nodes[4].is_running = true;
     let mut disk = SlowDisk { node: 4, ..SlowDisk::default() };
     for index in 0..300 {

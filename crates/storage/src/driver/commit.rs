@@ -92,9 +92,12 @@ impl CommitLoop {
             match command {
                 Command::Append(record) => drop(self.writer.append_record(&record)),
                 Command::Load { cell, load_id } => {
-                    let load = Load { cell, load_id, chain: self.writer.find_chain(cell) };
-                    *lock_mutex(&self.context.pending_load_count) += 1;
-                    self.load_sender.send(load).expect("the load thread outlives its sender");
+                    self.start_load(Load { cell, load_id, chain: self.writer.find_chain(cell) })
+                }
+                Command::LoadPatchBase { cell, load_id } => {
+                    let chain =
+                        self.writer.find_chain(cell).into_patch_base(&self.context.shared.options);
+                    self.start_load(Load { cell, load_id, chain })
                 }
                 // The page thread's queue was full.
                 Command::ReadPages { read_id, read } => {
@@ -109,6 +112,11 @@ impl CommitLoop {
         }
         self.batch.shrink_to(RETAINED_COMMAND_COUNT);
         self.taken_commands.shrink_to(RETAINED_COMMAND_COUNT);
+    }
+
+    fn start_load(&self, load: Load) {
+        *lock_mutex(&self.context.pending_load_count) += 1;
+        self.load_sender.send(load).expect("the load thread outlives its sender");
     }
 
     fn commit_or_wait(&mut self) {

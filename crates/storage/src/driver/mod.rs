@@ -39,6 +39,11 @@ pub enum Command {
         cell: CellId,
         load_id: u64,
     },
+    /// Like `Load`, but may yield an earlier value, which is only good as the base of a patch.
+    LoadPatchBase {
+        cell: CellId,
+        load_id: u64,
+    },
     /// Reads a part of a base. It may overtake earlier commands.
     ReadPages {
         read_id: u64,

@@ -123,7 +123,11 @@ impl Board {
         {
             assert_eq!(self.store.load_value(*cell).unwrap().as_ref(), Some(value));
         }
-        self.store.get_statistics().read_bytes - initial_bytes
+        // The page cache answers the read of a base that was read ahead, so its bytes count once.
+        let statistics = self.store.get_statistics();
+        let load_bytes = statistics.read_bytes - initial_bytes - statistics.readahead_bytes;
+        assert!(statistics.readahead_bytes < load_bytes, "{statistics:?}");
+        load_bytes
     }
 }
 
@@ -212,6 +216,19 @@ fn start_reads_no_values_and_takeover_reads_only_the_cells_of_one_host() {
     assert!(board.measure_takeover(is_moved) > max_bytes);
     (0..150).for_each(|_| board.write_round());
     assert!(board.measure_takeover(is_moved) < max_bytes);
+}
+
+#[test]
+fn patch_base_takes_about_one_read() {
+    let mut board = Board::new(1);
+    (0..30).for_each(|_| board.write_round());
+    let initial_count = board.store.get_statistics().read_count;
+    for (cell, value, _) in &board.cells {
+        let base = board.store.load_patch_base(*cell).unwrap().ok().unwrap();
+        assert_eq!(base[Section::State].get(b"large"), value[Section::State].get(b"large"));
+    }
+    let read_count = board.store.get_statistics().read_count - initial_count;
+    assert!(read_count < Board::CELL_COUNT as u64 * 11 / 10, "{read_count} reads");
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! The proposals of one ballot form one chain, so an acknowledgement of a version covers all
 //! earlier versions, and any run of consecutive deltas may be sent as one.
 
+mod chain;
 mod relay;
 mod resumption;
 
@@ -32,8 +33,6 @@ const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(60);
 const OFFER_INTERVAL: Duration = Duration::from_millis(180);
 /// Once a commit has waited for this long, a catch-up is no longer background work.
 const URGENT_OFFER_DELAY: Duration = Duration::from_millis(500);
-const MAX_CHAIN_BATCHES: usize = 512;
-const MAX_CHAIN_BYTES: usize = 128 << 10;
 /// A larger retransmission is replaced by a probe, because only the acknowledgement may be lost.
 const MAX_BLIND_RETRANSMISSION_BYTES: usize = 1000;
 
@@ -60,7 +59,7 @@ struct Follower {
     is_offer_charged: bool,
     /// The follower through which this one receives its `Accept`s.
     relay_rank: Option<u8>,
-    last_gap_report: Option<(Version, Timestamp)>,
+    last_gap_report: Option<Box<(Version, Timestamp)>>,
 }
 
 impl Follower {
@@ -78,6 +77,7 @@ pub(crate) struct Replication {
     commit_waiting_since: Option<Timestamp>,
     chain: VecDeque<Batch>,
     chain_bytes: usize,
+    backlog: Option<Box<chain::Backlog>>,
     /// In the order of the config's members.
     followers: Box<[Follower]>,
 }
@@ -112,6 +112,7 @@ impl Replication {
             commit_waiting_since: None,
             chain: VecDeque::new(),
             chain_bytes: 0,
+            backlog: None,
             followers: followers.collect(),
         }
     }
@@ -232,7 +233,7 @@ impl Replication {
                 self.send_unsent(context, record, rank);
             }
         }
-        self.trim_chain();
+        self.trim_chain(context);
     }
 
     pub fn handle_accepted(
@@ -272,7 +273,7 @@ impl Replication {
             self.commit_waiting_since =
                 (committed < Some(self.proposed.version)).then_some(context.now);
         }
-        self.trim_chain();
+        self.trim_chain(context);
     }
 
     /// Handles a follower's report that it holds `accepted` instead of the base of an `Accept`.
@@ -288,7 +289,7 @@ impl Replication {
             follower.replica,
             if follower.needs_snapshot { OFFER_INTERVAL } else { GAP_REPORT_INTERVAL },
         );
-        let is_repeat = follower.last_gap_report.is_some_and(|(version, time)| {
+        let is_repeat = follower.last_gap_report.as_deref().is_some_and(|&(version, time)| {
             version == accepted.version && context.now - time < repeat_interval
         });
         let acknowledged =
@@ -296,7 +297,19 @@ impl Replication {
         if is_repeat || Some(accepted) < acknowledged || accepted == self.proposed {
             return;
         }
-        follower.last_gap_report = Some((accepted.version, context.now));
+        follower.last_gap_report = Some((accepted.version, context.now).into());
+        if self.has_backlog_from(accepted) {
+            // Like a snapshot, the backlog is background work unless a commit waits for it.
+            if !(self.is_catch_up_urgent(context, record)
+                || std::mem::take(&mut self.followers[rank].is_offer_charged)
+                || context.start_background_work())
+            {
+                self.followers[rank].retry_count = MAX_CATCH_UP_RETRIES;
+                return;
+            }
+            self.restore_backlog(context.now);
+        }
+        let follower = &mut self.followers[rank];
         (follower.sent, follower.retry_count) = (accepted, 0);
         if self.chain.iter().any(|batch| batch.base == accepted) {
             self.send_unsent(context, record, rank);
@@ -319,14 +332,7 @@ impl Replication {
         (follower.needs_snapshot, follower.retry_count) = (true, 0);
         let (replica, is_charged) =
             (follower.replica, std::mem::take(&mut follower.is_offer_charged));
-        let streaming = self
-            .followers
-            .iter()
-            .filter(|other| other.is_streaming() && context.is_alive(other.replica));
-        // A member that seems to keep up may have a stalled disk.
-        let timeout = context.scale_quorum_timeout(&record.config().members, URGENT_OFFER_DELAY);
-        let is_urgent = streaming.count() < record.config().quorum_size()
-            || self.commit_waiting_since.is_some_and(|time| context.now - time >= timeout);
+        let is_urgent = self.is_catch_up_urgent(context, record);
         if !context.is_transferring(replica, record.cell, is_urgent)
             && (is_urgent || is_charged || context.start_background_work())
         {
@@ -336,6 +342,18 @@ impl Replication {
                 RegisterMessage::Offer { accepted: self.proposed, is_urgent },
             );
         }
+    }
+
+    /// True if commits need a follower that lags.
+    fn is_catch_up_urgent(&self, context: &Context, record: &Record) -> bool {
+        let streaming = self
+            .followers
+            .iter()
+            .filter(|other| other.is_streaming() && context.is_alive(other.replica));
+        // A member that seems to keep up may have a stalled disk.
+        let timeout = context.scale_quorum_timeout(&record.config().members, URGENT_OFFER_DELAY);
+        streaming.count() < record.config().quorum_size()
+            || self.commit_waiting_since.is_some_and(|time| context.now - time >= timeout)
     }
 
     /// Asks the follower at `rank` for its value, and resumes retransmission to it.
@@ -375,7 +393,7 @@ impl Replication {
                 && context.cancel_deferred_transfer(follower.replica, record.cell)
             {
                 follower.retry_count = MAX_CATCH_UP_RETRIES;
-                self.trim_chain();
+                self.trim_chain(context);
                 continue;
             }
             context.probe_peer(follower.replica);
@@ -391,7 +409,7 @@ impl Replication {
                 self.send_accept(context, record, rank, base, MAX_BLIND_RETRANSMISSION_BYTES);
                 context.node.statistics.retransmissions_total += 1;
             }
-            self.trim_chain();
+            self.trim_chain(context);
         }
         self.followers.iter().filter_map(|follower| self.get_retry_time(context, follower)).min()
     }
@@ -472,34 +490,6 @@ impl Replication {
             version_step: self.proposed.version - base.version,
             status: record.header().status.clone(),
             delta,
-        }
-    }
-
-    fn concatenate_deltas(&self, base: ValueId, max_bytes: usize) -> Option<Bytes> {
-        let start = self.chain.iter().rposition(|batch| batch.base == base)?;
-        let batches = self.chain.range(start..);
-        if batches.clone().map(|batch| batch.delta.len()).sum::<usize>() > max_bytes {
-            return None;
-        }
-        if batches.len() == 1 {
-            return Some(self.chain[start].delta.clone());
-        }
-        Some(batches.map(|batch| &batch.delta[..]).collect::<Vec<_>>().concat().into())
-    }
-
-    /// Drops the committed batches that no responsive follower needs or that exceed the limits.
-    fn trim_chain(&mut self) {
-        let responsive =
-            self.followers.iter().filter(|follower| follower.retry_count < MAX_CATCH_UP_RETRIES);
-        let acknowledged_by_all = responsive.map(|follower| follower.acknowledged).min().flatten();
-        while let Some(batch) = self.chain.front()
-            && Some(batch.version) <= self.committed
-            && (Some(batch.version) <= acknowledged_by_all
-                || self.chain.len() > MAX_CHAIN_BATCHES
-                || self.chain_bytes > MAX_CHAIN_BYTES)
-        {
-            self.chain_bytes -= batch.delta.len();
-            self.chain.pop_front();
         }
     }
 }
