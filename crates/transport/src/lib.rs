@@ -12,6 +12,8 @@
 
 mod congestion;
 mod event;
+#[cfg(test)]
+mod golden;
 mod key;
 mod message_queue;
 mod mtu;

@@ -39,8 +39,7 @@ impl GoldenFile {
         assert!(
             self.0 == expected,
             "line {} of tests/golden/{name}.txt is {:?}, but this build gives {:?}. A released format \
-             changes only with the cluster version (docs/upgrading.md). If none has changed, run \
-             scripts/update-golden-files",
+             changes only with the cluster version: see \"Changing a format\" in docs/upgrading.md",
             index + 1,
             expected.lines().nth(index),
             self.0.lines().nth(index),

@@ -10,6 +10,8 @@
 
 mod bundle;
 mod encoding;
+#[cfg(test)]
+mod golden;
 mod reply_bundle;
 mod request_bundle;
 

@@ -12,6 +12,8 @@ pub struct TestEnvironment {
     pub sink_attempts: Vec<cellswarm_types::SinkAttempt>,
     pub now: Timestamp,
     pub swarm_time_offset: SwarmTime,
+    /// Overrides `now` and `swarm_time_offset` as the swarm's time.
+    pub fixed_swarm_time: Option<SwarmTime>,
     /// Overrides `target`.
     pub cell_targets: BTreeMap<CellId, ReplicaSet>,
     pub target: ReplicaSet,
@@ -207,14 +209,15 @@ impl Environment for TestEnvironment {
     }
 
     fn get_swarm_time(&self) -> SwarmTime {
-        self.now.0 / 1000 + self.swarm_time_offset
+        self.fixed_swarm_time.unwrap_or(self.now.0 / 1000 + self.swarm_time_offset)
     }
 
     fn raise_swarm_time(&mut self, _: SwarmTime) {}
 
     fn read_clock(&self) -> ClockReading {
-        let mut clock =
-            ClockReading::from_timestamp(Timestamp(self.now.0 + 1000 * self.swarm_time_offset));
+        let mut clock = ClockReading::from_timestamp(Timestamp(
+            1000 * self.get_swarm_time() + self.now.0 % 1000,
+        ));
         clock.calendar.unix_ms += self.calendar_offset_ms;
         clock.calendar_epoch = self.calendar_epoch;
         if self.is_clock_starting {

@@ -1,15 +1,10 @@
-//! The bytes of messages and of the entries of a cell's value, most of which are encoded by hand.
-
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::rc::Rc;
+//! The bytes of the entries of a cell's value, most of which are encoded by hand.
 
 use cellswarm_golden::GoldenFile;
-use cellswarm_protocol::Message;
 use cellswarm_types::*;
 
 use crate::cluster::*;
-use crate::sends::{create_cluster, create_send};
+use crate::sends::create_send;
 
 /// Returns effects that write to every section. The send stays in the outbox.
 fn create_effects() -> Effects {
@@ -38,21 +33,28 @@ fn create_effects() -> Effects {
     }
 }
 
-fn add_message_id(request: Request, sender: &str) -> Request {
-    Request { message_id: Some(MessageId::new(SenderId::from_name(sender), 7)), ..request }
+/// Returns the value right after the commit of the effects. The swarm's clock is fixed, and the
+/// network delivers one of every `delay_factor` pending messages.
+fn commit_effects(delay_factor: u32) -> Value {
+    let (mut cluster, mut message_count) = (ScriptedCluster::new(), 0);
+    cluster.nodes.iter_mut().for_each(|node| node.environment.fixed_swarm_time = Some(2000));
+    cluster.set_filter(move |_, _, _| {
+        message_count += 1;
+        if message_count % delay_factor == 0 { Action::Deliver } else { Action::Delay }
+    });
+    for method in ["fail", "apply_effects"] {
+        let request = create_call(CELL, method, codec::encode(&create_effects()));
+        let message_id = Some(MessageId::new(SenderId::from_name(method), 7));
+        _ = cluster.execute_request(0, Request { message_id, ..request });
+    }
+    cluster.get_record(0).unwrap().1
 }
 
 #[test]
 fn matches_the_golden_value_entries() {
-    let mut cluster = create_cluster();
-    cluster.isolate_nodes(&[0, 1, 2, 3, 4]);
-    for (method, sender) in [("apply_effects", "first"), ("fail", "second")] {
-        let request = create_call(CELL, method, codec::encode(&create_effects()));
-        _ = cluster.execute_request(0, add_message_id(request, sender));
-    }
-    let (header, value) = cluster.get_record(0).unwrap();
+    let value = commit_effects(1);
+    assert_eq!(value, commit_effects(7), "the sample depends on the timing of messages");
     let mut golden = GoldenFile::default();
-    golden.add_bytes("header", &codec::encode(&header));
     for section in Section::ALL {
         assert!(section == Section::Logs || !value[section].is_empty(), "{section:?} is empty");
         for (key, entry) in value[section].iter() {
@@ -61,44 +63,4 @@ fn matches_the_golden_value_entries() {
     }
     golden.add_bytes("snapshot", &value.encode());
     golden.assert_unchanged("values");
-}
-
-/// Returns the name of the innermost variant of `message`.
-fn describe_kind(message: &Message) -> String {
-    let text = match message {
-        Message::Register { body, .. } => format!("Register{body:?}"),
-        _ => format!("{message:?}"),
-    };
-    text.chars().take_while(char::is_ascii_alphabetic).collect()
-}
-
-/// Records the first message of each kind in writes, a send, a failover and a change of replicas.
-#[test]
-fn matches_the_golden_messages() {
-    let mut cluster = ScriptedCluster::new();
-    let messages = Rc::new(RefCell::new(BTreeMap::new()));
-    let recorded = messages.clone();
-    cluster.keeps_bundles = true;
-    cluster.set_filter(move |_, _, message| {
-        recorded
-            .borrow_mut()
-            .entry(describe_kind(message))
-            .or_insert_with(|| codec::encode(message));
-        Action::Deliver
-    });
-    for method in ["append", "emit", "forward", "get"] {
-        for cell in [CELL, OTHER_CELL] {
-            cluster.submit_request(7, add_message_id(create_call(cell, method, "a"), method));
-        }
-        cluster.run_for(2000);
-    }
-    cluster.nodes[0].is_running = false;
-    cluster.set_status(0, PeerStatus::Down);
-    cluster.call(7, "append", "b").unwrap();
-    cluster.set_target([1, 2, 3, 4, 5]);
-    cluster.set_status(0, PeerStatus::Unknown);
-    cluster.run_for(5000);
-    let mut golden = GoldenFile::default();
-    messages.borrow().iter().for_each(|(kind, bytes)| golden.add_bytes(kind, bytes));
-    golden.assert_unchanged("messages");
 }

@@ -1,7 +1,6 @@
 //! Tests of the public API on a simulated network.
 
 mod decoding;
-mod golden;
 mod handshake;
 mod messages;
 mod network;
