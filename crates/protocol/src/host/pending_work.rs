@@ -11,8 +11,8 @@ use crate::cell::timers::TimerQueue;
 #[derive(Default)]
 pub(super) struct PendingWork {
     pub timers: Option<Box<TimerQueue>>,
-    /// The section from which `timers` was computed, unless it has been adjusted since.
-    pub timers_id: ContentId,
+    /// The section from which `timers` was computed, unless it has been adjusted or packed since.
+    pub timers_id: Option<ContentId>,
     pub has_sends: bool,
     last_error_time: Option<UnixTime>,
     is_deleted: bool,
@@ -23,7 +23,7 @@ pub(super) struct PendingWork {
 impl PendingWork {
     /// Takes the timers from `previous` if they are unchanged, instead of decoding them all.
     pub fn from_value(value: &Value, previous: Option<Self>) -> Self {
-        let timers_id = value[Section::Timers].get_content_id();
+        let timers_id = Some(value[Section::Timers].get_content_id());
         let unchanged_timers =
             previous.filter(|work| work.timers_id == timers_id).and_then(|work| work.timers);
         let is_deleted = is_deleted(value);

@@ -21,6 +21,7 @@ mod hot_cell;
 mod large_writes;
 mod load_shedding;
 mod memory;
+mod packed_timers;
 mod packing;
 mod paging;
 mod register;

@@ -16,7 +16,7 @@ fn create_packing_cluster() -> ScriptedCluster {
 }
 
 /// Node 0 hosts [`CELL`], whose text is "a", and all replicas are packed.
-fn create_packed_cell() -> ScriptedCluster {
+pub fn create_packed_cell() -> ScriptedCluster {
     let mut cluster = create_packing_cluster();
     assert_eq!(cluster.call(9, "append", "a").as_deref(), Ok("a"));
     cluster.run_for(12_000);
@@ -24,7 +24,7 @@ fn create_packed_cell() -> ScriptedCluster {
     cluster
 }
 
-fn list_awake_nodes(cluster: &ScriptedCluster) -> Vec<usize> {
+pub fn list_awake_nodes(cluster: &ScriptedCluster) -> Vec<usize> {
     let is_awake = |&index: &usize| {
         let statistics = cluster.nodes[index].protocol.get_statistics();
         cluster.nodes[index].is_running
@@ -126,7 +126,7 @@ fn timer_fires_after_a_restart_of_all_nodes() {
     assert_eq!(cluster.get_record(3).unwrap().1[Section::State].get(b"text"), Some(&b"ab!"[..]));
 }
 
-fn encode_timer(delay_ms: u64) -> Vec<u8> {
+pub fn encode_timer(delay_ms: u64) -> Vec<u8> {
     let schedule = TimerSchedule::Delay { delay_ms };
     codec::encode(&("timer", Some(TimerSetting::new("append", "!".into(), schedule))))
 }
