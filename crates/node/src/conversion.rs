@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_runtime::{ConvertedPeerSearch, StoredSwarm};
-use cellswarm_storage::{NamedFiles, OsFileSystem, StorageResult, UnconvertedDirectory};
+use cellswarm_storage::{
+    NamedFiles, OsFileSystem, StorageResult, StoreOptions, UnconvertedDirectory,
+};
 use cellswarm_transport::MAX_DATAGRAM_BYTES;
 use cellswarm_types::Timestamp;
 use tokio::net::UdpSocket;
@@ -48,6 +50,12 @@ impl PendingConversion {
     /// Returns `None` if the identity file is damaged.
     pub fn get_format_version(&self) -> Option<u32> {
         self.directory.version
+    }
+
+    /// Fails if the conversion would fail for lack of space.
+    pub async fn check_free_space(&self) -> StorageResult<()> {
+        let directory = self.directory.clone();
+        run_blocking(move || directory.check_free_space(&StoreOptions::new(0))).await
     }
 
     /// After this, each start converts the directory, unless the earlier release has run again.

@@ -67,6 +67,9 @@ pub async fn wait_for_conversion_permit(
         conversion.write_permit().await?;
         return Ok(false);
     }
+    // `reboot --together` counts on each waiting node. If some then failed to convert, neither
+    // release could run the swarm.
+    conversion.check_free_space().await?;
     let (start_requests, mut start_receiver) = mpsc::channel(MAX_CONNECTIONS);
     let mut tls = TlsServer::new(settings.tls_name.clone());
     tls.operator_certificate = operator_certificate;

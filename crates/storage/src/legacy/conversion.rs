@@ -42,23 +42,30 @@ pub(crate) fn convert_replica(
         let mut store = LegacyStore::scan_files(directory, &manifest)?;
         store.corruption.take().map_or(Ok((manifest, store)), Err)
     })?;
-    require_free_space(directory, options, &store)?;
+    require_free_space(directory, options, replica, &store)?;
     tracing::info!(cell_count = store.cells.len(), "converting the data directory");
     let result = write_converted_files(directory, options, manifest, &store);
     // A full disk must not stay full.
     result.inspect_err(|_| drop(remove_converted_files()))
 }
 
-fn require_free_space(
+/// The files of an interrupted conversion count as free space.
+pub(crate) fn require_free_space(
     directory: &Directory,
     options: &StoreOptions,
+    replica: ReplicaId,
     store: &LegacyStore,
 ) -> StorageResult<()> {
     let locations = store.cells.values().flat_map(|entries| &entries.locations);
     let required_bytes = locations.map(|(_, location)| u64::from(location.length)).sum::<u64>()
         + OVERHEAD_BYTES_PER_CELL * store.cells.len() as u64
         + SPARE_LOG_COUNT * options.log_bytes;
-    let available_bytes = directory.get_available_bytes()?;
+    let mut available_bytes = directory.get_available_bytes()?;
+    for name in directory.list_files()? {
+        if Format::Current.parse_replica(&name) == Some(replica) {
+            available_bytes += directory.open_file(&name)?.get_length()?;
+        }
+    }
     if available_bytes >= required_bytes {
         return Ok(());
     }

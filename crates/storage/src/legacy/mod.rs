@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use cellswarm_types::{CellId, LogPosition, LogRecord, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::conversion::convert_replica;
+pub(crate) use self::conversion::{convert_replica, require_free_space};
 use crate::directory::Directory;
 use crate::entry::{EntryLocation, EntryScanner, EntrySource};
 use crate::file_name::Format;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use cellswarm_storage::{
     DiskFault, FileSystem, MemoryFileSystem, OpenMode, Origin, Recovered, StorageError,
-    StorageResult, Store, StoreOptions,
+    StorageResult, Store, StoreOptions, UnconvertedDirectory,
 };
 use cellswarm_types::codec::decode;
 use cellswarm_types::{LogRecord, ReplicaId, Section, StoredCell, ValueId};
@@ -125,6 +125,43 @@ pub fn run_interrupted_conversions(seed: u64) {
 #[test]
 fn survives_each_fault_and_a_power_loss_at_every_step() {
     crate::model::list_seeds(9).for_each(run_interrupted_conversions);
+}
+
+fn inspect_directory(disk: &MemoryFileSystem) -> Option<UnconvertedDirectory> {
+    UnconvertedDirectory::inspect(Arc::new(disk.clone())).unwrap()
+}
+
+#[test]
+fn permit_and_free_space_last_through_a_power_loss_at_every_step() {
+    let options = StoreOptions::new_small(1);
+    let (disk, _) = load_fixture();
+    inspect_directory(&disk).unwrap().write_permit().unwrap();
+    let (expected, used_bytes) = (read_files(&disk), disk.get_used_bytes());
+    disk.set_capacity(used_bytes);
+    let error = inspect_directory(&disk).unwrap().check_free_space(&options).unwrap_err();
+    let StorageError::NoSpaceForConversion { required_bytes, .. } = error else {
+        panic!("unexpected {error}")
+    };
+    assert!(read_files(&disk) == expected, "the check changed the directory");
+    for operation_count in 0.. {
+        let disk = disk.clone_disk();
+        disk.set_capacity(used_bytes + required_bytes);
+        disk.schedule_fault(Some(DiskFault::ReadOnly), operation_count);
+        if open_store(&disk, true).is_ok() {
+            return assert!(operation_count > 40);
+        }
+        disk.set_fault(None);
+        lose_power(&disk, operation_count);
+        if let Some(directory) = inspect_directory(&disk) {
+            assert!(
+                directory.has_permit().unwrap(),
+                "no permit after {operation_count} operations"
+            );
+            // The temporary identity file is the only other remainder.
+            disk.set_capacity(used_bytes + required_bytes + options.page_bytes);
+            directory.check_free_space(&options).unwrap();
+        }
+    }
 }
 
 #[test]
