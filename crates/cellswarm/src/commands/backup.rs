@@ -18,6 +18,7 @@ use cellswarm_types::version::{ClusterVersion, MIN_CLUSTER_VERSION, get_max_clus
 use cellswarm_types::{Value, codec};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::cell::collect_cell_pages;
 use super::upgrade::read_upgrade_status;
@@ -62,16 +63,16 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         floating_addresses,
         address_zones,
     } = retry_request(|| client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new())).await?;
-    let deployments = client.list_types().await?.types;
+    let deployments = retry_request(|| client.list_types()).await?.types;
     let types = deployments.iter().map(|current| TypeRecord {
         type_name: current.type_name.clone(),
         deployment: current.deployment,
     });
     let manifest = Manifest {
         types: types.collect(),
-        routes: encode_entries(client.get_json::<RouteList>(paths::ROUTES).await?.routes)?,
+        routes: encode_entries(read_json::<RouteList>(&client, paths::ROUTES).await?.routes)?,
         placement_rules: encode_entries(
-            client.get_json::<RuleList>(paths::PLACEMENT_RULES).await?.rules,
+            read_json::<RuleList>(&client, paths::PLACEMENT_RULES).await?.rules,
         )?,
         time_zone: Some(time_zone),
         time_sources: Some(time_sources),
@@ -80,15 +81,15 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         token_pages: export_tokens(&client).await.context("cannot read the tokens")?,
     };
     writer.write_record(&manifest)?;
-    for sink in retry_request(|| client.get_json::<SinkList>(paths::SINKS)).await?.sinks {
+    for sink in read_json::<SinkList>(&client, paths::SINKS).await?.sinks {
         eprintln!(
             "note: sink {} has secrets, so the backup omits it; add it before a restore",
             sink.name
         );
     }
     for deployment in &manifest.types {
-        let module =
-            client.get_bytes(&format_path(paths::MODULE, &[&deployment.type_name])).await?;
+        let path = format_path(paths::MODULE, &[&deployment.type_name]);
+        let module = retry_request(|| client.get_bytes(&path)).await?;
         writer.write_record(&module)?;
         pacer.charge_value(module.len()).await;
     }
@@ -113,6 +114,10 @@ async fn read_required_version(client: &Client) -> Result<ClusterVersion> {
         .map_or(MIN_CLUSTER_VERSION, |status| status.required_version.max(MIN_CLUSTER_VERSION)))
 }
 
+async fn read_json<T: DeserializeOwned>(client: &Client, path: &str) -> Result<T> {
+    retry_request(|| client.get_json(path)).await
+}
+
 fn encode_entries(entries: BTreeMap<String, impl Serialize>) -> Result<BTreeMap<String, String>> {
     entries.into_iter().map(|(name, entry)| Ok((name, serde_json::to_string(&entry)?))).collect()
 }
@@ -121,7 +126,7 @@ async fn export_tokens(client: &Client) -> Result<Vec<String>> {
     let (mut pages, mut next_index) = (Vec::new(), Some(0));
     while let Some(index) = next_index {
         let page: StoredTokenPage =
-            client.get_json(&format!("{}?page={index}", paths::TOKEN_BACKUP)).await?;
+            read_json(client, &format!("{}?page={index}", paths::TOKEN_BACKUP)).await?;
         next_index = page.next_page;
         if !page.tokens.is_empty() {
             pages.push(serde_json::to_string(&page)?);
