@@ -23,7 +23,7 @@ const FIRST_SEQUENCE_KEY: [u8; 1] = [MetadataKey::FirstTableCallback as u8];
 const MAX_TABLE_BYTES: usize = 1 << 20;
 /// From this size of callbacks that will run without a deployment, outcomes stay in the outbox.
 const MAX_PENDING_BYTES: usize = 128 << 10;
-/// From this size of them, which only refused sends reach, they run before any other timer.
+/// From this size of them, which only refused sends reach, they run before any other job.
 const MAX_BACKLOG_BYTES: usize = 2 * MAX_PENDING_BYTES;
 /// From this size of callbacks that have not failed, the outcomes of all destinations stay there,
 const MAX_WAITING_BYTES: usize = 768 << 10;
@@ -104,7 +104,7 @@ impl Transaction<'_> {
         !is_held_back && sum_callback_bytes(new_callbacks) < MAX_PENDING_BYTES
     }
 
-    /// True if another timer must not run yet, because the callbacks of its refused sends could
+    /// True if another timer or a request must not run yet, because the callbacks of its refused sends could
     /// displace those that have not run.
     pub(super) fn has_callback_backlog(&self) -> bool {
         let callbacks = self.list_callbacks_above(MAX_BACKLOG_BYTES);

@@ -320,6 +320,7 @@ impl Host {
             let run = self
                 .transact(context, record, |transaction| transaction.start_due_timer(deployment));
             if let Some((firing, invocation)) = run {
+                self.was_last_job_timer = !firing.is_backlog;
                 return self.start_job(context, record, queue, Job::Timer(firing), invocation);
             } else if self.version == previous_version
                 && let Some(PendingWork { timers: Some(timer_queue), timers_id, .. }) =

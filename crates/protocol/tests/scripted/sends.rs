@@ -274,7 +274,7 @@ fn unavailable_destination_delays_no_timer_and_no_other_destination() {
     assert_eq!((read_text(cluster, SINK).len(), count_pending_sends(cluster)), (3200, 0));
 }
 
-fn inspect_cell(cluster: &mut ScriptedCluster, cell: &str) -> CellDescription {
+pub fn inspect_cell(cluster: &mut ScriptedCluster, cell: &str) -> CellDescription {
     cluster
         .execute_request(1, create_request(cell, Operation::Inspect))
         .unwrap()

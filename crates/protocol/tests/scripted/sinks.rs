@@ -4,7 +4,7 @@ use cellswarm_protocol::Message;
 use cellswarm_types::*;
 
 use crate::cluster::*;
-use crate::sends::{SINK, commit_sends, create_cluster, create_send, read_text};
+use crate::sends::{SINK, commit_sends, create_cluster, create_send, inspect_cell, read_text};
 
 fn create_post(sink: &str, payload: &'static str) -> CellSend {
     let callback = Some("append_quietly".to_owned());
@@ -120,4 +120,29 @@ fn dead_sinks_fail_no_run_and_leave_room_for_other_sends() {
         (list_error_codes(cluster), read_text(cluster, SINK)),
         (vec!["outbox_full".into()], "x".into())
     );
+}
+
+#[test]
+fn calls_that_overflow_a_dead_sink_delay_no_timer_and_drop_no_callback() {
+    let cluster = &mut create_cluster();
+    let post = CellSend { on_error: Some("get".into()), ..create_post("pager", "1") };
+    let posts = vec![post; 256];
+    (0..4).for_each(|_| commit_sends(cluster, &posts));
+    let setting = TimerSetting::new("append", "stop".into(), TimerSchedule::Delay { delay_ms: 0 });
+    let mut requests = vec![create_call(CELL, "send", codec::encode(&posts)); 12];
+    requests.insert(4, create_call(CELL, "set_timer", codec::encode(&("stop", Some(setting)))));
+    requests.push(create_call(CELL, "append", "!"));
+    let handles = Vec::from_iter(requests.into_iter().map(|call| cluster.submit_request(0, call)));
+    handles.into_iter().for_each(|handle| _ = cluster.wait_for_result(handle).unwrap());
+    cluster.run_for(1000);
+    assert_eq!(read_text(cluster, CELL), "stop!", "the timer was starved");
+    let errors = inspect_cell(cluster, CELL).errors;
+    assert!(errors.iter().all(|error| !error.message.contains("was dropped")));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn mutation_of_the_callback_backlog_is_caught() {
+    let scenario = calls_that_overflow_a_dead_sink_delay_no_timer_and_drop_no_callback;
+    assert_caught_mutation((scenario, "requests_interrupt_backlog", "starved"));
 }

@@ -42,6 +42,8 @@ pub(crate) struct Firing {
     min_deployment: DeploymentNumber,
     /// Present for a retry after a later timer.
     order_check: Option<Box<OrderCheck>>,
+    /// True for a callback of a backlog. A request could lengthen that, so none runs after it.
+    pub is_backlog: bool,
 }
 
 /// The least runs first. A retry was due before any timer that has not run yet.
@@ -79,7 +81,11 @@ impl Transaction<'_> {
         let min_deployment = invocation.min_deployment;
         let order_check =
             timer.retry_condition.has_later_runs().then(|| Box::new(OrderCheck::new(&invocation)));
-        let firing = Firing { name, timer, method, payload, order, min_deployment, order_check };
+        let is_backlog = timer.is_new_callback()
+            && self.has_callback_backlog()
+            && !is_mutation_active("requests_interrupt_backlog");
+        let firing =
+            Firing { name, timer, method, payload, order, min_deployment, order_check, is_backlog };
         Some((Box::new(firing), invocation))
     }
 
