@@ -7,7 +7,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from paho.mqtt.packettypes import PacketTypes
-from raw_client import DISCONNECT, PUBACK, RawClient, encode_connect, encode_packet
+from raw_client import (
+    CONNACK,
+    CONNECT,
+    DISCONNECT,
+    PUBACK,
+    PUBLISH,
+    RawClient,
+    encode_connect,
+    encode_packet,
+    encode_strings,
+)
 from support import build_properties, pause_nodes, run_swarm, wait_until
 
 SESSION_TAKEN_OVER, SERVER_BUSY = 0x8E, 0x89
@@ -197,3 +207,18 @@ def test_runs_a_publish_that_arrives_at_the_end_of_a_pause(swarm, connect_device
         device.client.publish(topic, 1, 1, properties=properties)
     device.wait_for_callback("publish")
     assert swarm.list_records(name) == [0, 1]
+
+
+def test_counts_the_wait_for_connack_toward_an_expiry(swarm, name):
+    swarm.emit_events(name)
+    client, topic = RawClient(swarm.get_port(0)), encode_strings(f"cells/recorder/{name}/record")
+    connect = encode_strings("MQTT") + b"\x05\xc0\0\0\0" + encode_strings(name, "", swarm.token)
+    with pause_nodes(swarm.nodes[1:4]):
+        client.send_bytes(encode_packet(CONNECT, connect))
+        # By then the node waits for the session's record. The Message Expiry Interval is 1 s.
+        time.sleep(0.2)
+        client.send_bytes(encode_packet(PUBLISH | 2, topic + b"\0\x01\x05\x02\0\0\0\x011"))
+        time.sleep(1.5)
+    assert [client.receive_packet()[0] for _ in range(2)] == [CONNACK, PUBACK]
+    client.close_socket()
+    assert swarm.list_records(name) == []

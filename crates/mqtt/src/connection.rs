@@ -198,6 +198,9 @@ impl Connection {
         }
         self.poll_record(context)?;
         self.read_state = self.read_packets(context)?;
+        if self.read_state == ReadState::Throttled {
+            self.link.packets.record_read_pause();
+        }
         self.link.throttled_since = (self.read_state == ReadState::Throttled)
             .then(|| self.link.throttled_since.unwrap_or(self.link.now));
         // The end of the stream is behind publishes that cannot run, and the will must not wait for them.

@@ -353,6 +353,13 @@ impl cellswarm_mqtt::ByteStream for ClientStream {
         get_input_age(self.as_raw_fd())
     }
 
+    fn record_read_pause(&mut self) {
+        match &mut self.transport.get_mut().0 {
+            Either::Left(socket) => socket.record_read_pause(),
+            Either::Right(stream) => stream.get_mut().0.record_read_pause(),
+        }
+    }
+
     fn get_max_input_age(&self, is_last_byte: bool) -> Duration {
         match &self.transport.get_ref().0 {
             Either::Left(socket) => socket.get_max_input_age(is_last_byte),

@@ -6,7 +6,7 @@
 //! # Invariant
 //!
 //! No byte of the latest read arrived over half a second before `earliest_arrival`, provided that a
-//! task whose read is pending reads again when it is woken, or has a pending write.
+//! task whose read is pending reads again when it is woken, has a pending write, or records a pause.
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
@@ -57,6 +57,12 @@ impl TimedSocket {
         self.last_byte_arrival.filter(|_| is_last_byte).unwrap_or(self.earliest_arrival).elapsed()
     }
 
+    pub fn record_read_pause(&mut self) {
+        if std::mem::take(&mut self.is_read_pending) {
+            self.count_time = self.stall_monitor.get_wake_time(Instant::now());
+        }
+    }
+
     fn record_read(&mut self, byte_count: usize, is_buffer_full: bool) {
         let now = Instant::now();
         if std::mem::take(&mut self.is_read_pending) {
@@ -82,8 +88,8 @@ impl TimedSocket {
 
     fn record_write(&mut self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         // A task stops reading while its responses are unsent.
-        if result.is_pending() && std::mem::take(&mut self.is_read_pending) {
-            self.count_time = self.stall_monitor.get_wake_time(Instant::now());
+        if result.is_pending() {
+            self.record_read_pause();
         }
         result
     }

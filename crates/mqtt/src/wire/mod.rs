@@ -52,6 +52,9 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {
     /// Returns an upper bound of the age of a byte of the latest read, or of its last byte.
     fn get_max_input_age(&self, is_last_byte: bool) -> Duration;
 
+    /// Input that arrives from now on may wait, although the latest read was pending.
+    fn record_read_pause(&mut self) {}
+
     /// Until this call, the listener may cancel the connection's task.
     fn record_authentication(&self) {}
 }
@@ -186,6 +189,11 @@ impl PacketStream {
         self.stream.get_max_input_age(self.received.is_empty())
     }
 
+    /// Call it before a wait in which no packet is read.
+    pub fn record_read_pause(&mut self) {
+        self.stream.record_read_pause();
+    }
+
     pub fn has_write_failed(&self) -> bool {
         self.has_write_failed
     }
@@ -262,6 +270,7 @@ impl PacketStream {
         tokio::task::yield_now().await;
         let is_open =
             poll_fn(|context| Poll::Ready(self.poll_fill(context, MAX_CONNECT_BYTES))).await;
+        self.record_read_pause();
         is_open == Poll::Ready(false)
             && !DISCONNECTS.iter().any(|packet| self.received.ends_with(packet))
     }
