@@ -226,6 +226,15 @@ def test_stream_reports_lost_and_expired_events_as_gaps(swarm, endpoint):
     assert "dose" not in [event["payload"] for event in endpoint.list_events()]
 
 
+def test_stream_halves_a_batch_that_is_too_large(swarm, endpoint):
+    add_sink(swarm, "history", URL, "--events", "bed/*")
+    endpoint.answer = lambda body: 413 if len(body["events"]) > 10 else 200
+    swarm.call_method("bed/a", "measure", list(range(99)))
+    wait_until(lambda: len(endpoint.list_events()) >= 99)
+    payloads = {event["token"]: event["payload"] for event in endpoint.list_events()}
+    assert list(payloads.values()) == list(range(99))
+
+
 def test_apply_changes_sinks_without_showing_secrets(swarm, tmp_path):
     def apply_file(text, password):
         (tmp_path / "site.toml").write_text(text)

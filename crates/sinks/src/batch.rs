@@ -65,6 +65,12 @@ impl Batch {
         }
     }
 
+    /// Removes and returns the later half, unless the batch has only one event.
+    pub fn split_batch(&mut self) -> Option<Self> {
+        let index = self.entries.len() / 2;
+        (index > 0).then(|| Self { entries: self.entries.split_off(index), byte_count: 0 })
+    }
+
     /// Replaces each expired event with its fallback, or with a gap.
     pub fn replace_expired_events(&mut self, now: Instant) {
         for Entry { event, expires_at, .. } in &mut self.entries {

@@ -25,8 +25,11 @@ use crate::{ActiveSink, SinkService};
 
 const FIRST_ATTEMPT_SLOTS: usize = 8;
 const RETRY_SLOTS: usize = 4;
-/// This many attempts wait for a slot of one lane. The hosts of further ones try again later.
-const MAX_QUEUE_LENGTH: usize = 64;
+/// Attempts of this size wait for a slot of one lane. The hosts of further ones try again later, and
+/// the slots can be idle meanwhile.
+const MAX_QUEUE_BYTES: usize = 1 << 20;
+/// The task of a waiting attempt, without its payload.
+const BYTES_PER_ATTEMPT: usize = 1 << 10;
 /// Limits how long a host that has lost its cell can still start an attempt.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(5);
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,11 +44,16 @@ struct Lane {
 
 impl Lane {
     fn new(slot_count: usize) -> Self {
-        Self { slots: Semaphore::new(slot_count).into(), queue: Semaphore::new(MAX_QUEUE_LENGTH) }
+        Self { slots: Semaphore::new(slot_count).into(), queue: Semaphore::new(MAX_QUEUE_BYTES) }
     }
 
-    async fn acquire_slot(&self, deadline: Instant) -> Option<OwnedSemaphorePermit> {
-        let _position = self.queue.try_acquire().ok()?;
+    async fn acquire_slot(
+        &self,
+        payload_bytes: usize,
+        deadline: Instant,
+    ) -> Option<OwnedSemaphorePermit> {
+        let _memory =
+            self.queue.try_acquire_many((BYTES_PER_ATTEMPT + payload_bytes) as u32).ok()?;
         timeout_at(deadline, self.slots.clone().acquire_owned()).await.ok()?.ok()
     }
 }
@@ -99,11 +107,11 @@ impl SinkService {
         let find_sink = || self.read_sinks(|sinks| sinks.get(name).cloned());
         let is_stale = self.control.get_catalog().revision < attempt.catalog_revision;
         if (is_stale || find_sink().is_none())
-            && self
-                .control
-                .refresh_catalog(Deadline::after(CATALOG_TIMEOUT.min(lifetime)))
-                .await
-                .is_err()
+            && Box::pin(
+                self.control.refresh_catalog(Deadline::after(CATALOG_TIMEOUT.min(lifetime))),
+            )
+            .await
+            .is_err()
             && find_sink().is_none()
         {
             return SinkOutcome::Deferred;
@@ -113,24 +121,28 @@ impl SinkService {
         };
         let lane = if attempt.is_retry { &sink.lanes.retries } else { &sink.lanes.first_attempts };
         let slot = lane
-            .acquire_slot(limit_time(CATALOG_TIMEOUT.min(start_time.elapsed()) + MAX_QUEUE_DELAY))
+            .acquire_slot(
+                attempt.payload.len(),
+                limit_time(CATALOG_TIMEOUT.min(start_time.elapsed()) + MAX_QUEUE_DELAY),
+            )
             .await;
         let Some(slot) = slot.filter(|_| start_time.elapsed() < lifetime) else {
             return SinkOutcome::Deferred;
         };
         let deadline = limit_time(start_time.elapsed() + REQUEST_TIMEOUT);
         let (key, body) = (attempt.idempotency_key, attempt.payload);
-        let (failure, retry_after) =
-            match sink.endpoint.post_body("application/json", key, body, deadline).await {
-                Ok(answer) if !is_transient_status(answer.status) => {
-                    return self.finish_send(&sink, &answer);
-                }
-                Ok(Answer { status, retry_after, .. }) => (
-                    Failure { may_have_arrived: true, message: format!("status {status}") },
-                    retry_after,
-                ),
-                Err(failure) => (failure, None),
-            };
+        // The box keeps the task of a waiting attempt small.
+        let request = Box::pin(sink.endpoint.post_body("application/json", key, body, deadline));
+        let (failure, retry_after) = match request.await {
+            Ok(answer) if !is_transient_status(answer.status) => {
+                return self.finish_send(&sink, &answer);
+            }
+            Ok(Answer { status, retry_after, .. }) => (
+                Failure { may_have_arrived: true, message: format!("status {status}") },
+                retry_after,
+            ),
+            Err(failure) => (failure, None),
+        };
         self.metrics.record_request(name, "failed");
         let failure_count = sink.lanes.failure_count.fetch_add(1, Ordering::Relaxed);
         if (failure_count.saturating_add(1)).is_power_of_two() {

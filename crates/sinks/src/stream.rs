@@ -12,13 +12,14 @@ use cellswarm_api::{SinkFormat, StreamStatus};
 use cellswarm_control::Deadline;
 use cellswarm_node::Subscriber;
 use cellswarm_types::{CellError, CellSelector, EventPosition, Interest, SwarmTime, UpdateKind};
+use hyper::StatusCode;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::batch::Batch;
 use crate::cursor::{Cursor, read_cursors, write_cursor};
-use crate::endpoint::REQUEST_TIMEOUT;
+use crate::endpoint::{Answer, REQUEST_TIMEOUT};
 use crate::sends::compute_backoff;
 use crate::{ActiveSink, SinkService};
 
@@ -113,8 +114,9 @@ impl Stream {
         });
         loop {
             let (batch, checkpoint) = self.collect_batch(&mut subscriber).await?;
-            if !batch.is_empty() {
-                self.deliver_batch(batch).await;
+            let mut batches = Vec::from_iter((!batch.is_empty()).then_some(batch));
+            while let Some(batch) = batches.pop() {
+                self.deliver_batch(batch, &mut batches).await;
             }
             if let Some(resume_time) = checkpoint {
                 self.cursor.resume_time = self.cursor.resume_time.max(resume_time);
@@ -157,7 +159,8 @@ impl Stream {
     }
 
     /// Returns once the endpoint has taken `batch`. Meanwhile later events wait in their cells.
-    async fn deliver_batch(&mut self, mut batch: Batch) {
+    /// Halves of a batch that is too large for the endpoint are pushed on the stack `later_batches`.
+    async fn deliver_batch(&mut self, mut batch: Batch, later_batches: &mut Vec<Batch>) {
         for failure_count in (0..u32::MAX).cycle() {
             // The operator may have corrected the URL or a header.
             let current = self.service.read_sinks(|sinks| sinks.get(&self.sink.name).cloned());
@@ -181,7 +184,7 @@ impl Stream {
                     return self.record_delivery(&batch, "succeeded");
                 }
                 // InfluxDB has stored the other lines, and would refuse these again.
-                Ok(answer) if format == SinkFormat::Influx && is_partial_write(&answer.body) => {
+                Ok(answer) if format == SinkFormat::Influx && is_partial_write(&answer) => {
                     let cause = String::from_utf8_lossy(&answer.body);
                     tracing::warn!(
                         sink = name,
@@ -191,7 +194,14 @@ impl Stream {
                     self.cursor.status.refused_batch_count += 1;
                     return self.record_delivery(&batch, "refused");
                 }
-                Ok(answer) => (format!("status {}", answer.status), answer.retry_after),
+                Ok(answer) => {
+                    if answer.status == StatusCode::PAYLOAD_TOO_LARGE
+                        && let Some(later_half) = batch.split_batch()
+                    {
+                        return later_batches.extend([later_half, batch]);
+                    }
+                    (format!("status {}", answer.status), answer.retry_after)
+                }
                 Err(failure) => (failure.message, None),
             };
             self.service.metrics.record_request(name, "failed");
@@ -240,7 +250,8 @@ impl Stream {
 }
 
 /// True for the answer of InfluxDB 1, 2 or 3 to a batch with a refused line. Any other status 400, as
-/// for a missing parameter of the URL, must lose nothing.
-fn is_partial_write(body: &[u8]) -> bool {
-    String::from_utf8_lossy(body).contains("partial write")
+/// for a missing parameter of the URL, must lose nothing, and a server's own failure can pass.
+fn is_partial_write(answer: &Answer) -> bool {
+    answer.status.is_client_error()
+        && String::from_utf8_lossy(&answer.body).contains("partial write")
 }
