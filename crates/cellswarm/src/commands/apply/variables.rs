@@ -76,11 +76,11 @@ fn expand_text(
             remainder = suffix;
             continue;
         }
-        let (name, suffix) =
-            suffix.split_once('}').with_context(|| format!("{text:?} has ${{ without }}"))?;
+        // `text` can be a sink's URL or header, so no error shows it.
+        let (name, suffix) = suffix.split_once('}').context("a string has ${ without }")?;
         ensure!(
             variables.contains_key(name),
-            "the variable {name:?} of {text:?} has no value; pass --set {name}=VALUE, add it to \
+            "the variable {name:?} has no value; pass --set {name}=VALUE, add it to \
              [variables], or write $${{ for a literal ${{"
         );
         expanded += &variables[name];
@@ -112,13 +112,13 @@ mod tests {
     #[test]
     fn errors_name_the_variable_or_the_context() {
         for (text, context, assignments, expected) in [
-            ("zone = '${zone}'", None, &[][..], "pass --set zone=VALUE"),
-            ("zone = '${zone'", None, &["zone=UTC"], "has ${ without }"),
+            ("url = 'secret/${zone}'", None, &[][..], "pass --set zone=VALUE"),
+            ("url = 'secret/${zone'", None, &["zone=UTC"], "has ${ without }"),
             ("zone = '${zone}'\nvariables.zone = 'UTC'", None, &["zome=UTC"], "\"zome\" is set"),
             ("contexts.farm-1 = {}", Some("farm-2"), &[], "no [contexts.farm-2]"),
         ] {
             let message = expand_file(text, context, assignments).unwrap_err().to_string();
-            assert!(message.contains(expected), "{message}");
+            assert!(message.contains(expected) && !message.contains("secret"), "{message}");
         }
     }
 }
