@@ -119,6 +119,7 @@ today's.
 - [Check of sends](sends-check.md): sends, callbacks and expiry, by a model that did not write them.
 - [Check of health and congestion control](health-check.md): degraded boards, pacing and the MTU, by a model that did not write them.
 - [Check of the store](store-check.md): partitions, paging and packing, by a model that did not write them.
+- [Check of sinks, undo and shared runtimes](cells-check.md): with their timings, by a model that did not write them.
 - [Check of delivery](delivery-check.md): commands to devices, by a model that did not write their delivery.
 - [Target runs](target-runs.md): the company, the highest rate and a bad hour, and where the time goes.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
