@@ -286,3 +286,19 @@ def test_another_thread_closes_a_subscription(client):
         assert has_event.wait(30)
         events.close()
         assert len(result.result(30)) == 1
+
+
+def test_queries_cells_and_streams_their_current_values(client):
+    for amount in range(1, 5):
+        client.call(f"counter/queried &{amount}", "add", amount)
+    result = client.query_cells("counter/queried &*", "total", where="> 2")
+    assert [(row.cell[-1], row.value) for row in result.cells] == [("3", 3), ("4", 4)]
+    assert result.is_complete and result.unavailable_count == 0
+
+    with client.subscribe_to_pattern("counter/queried &*", current=True) as subscription:
+        assert sorted(event.parse_json() for event in islice(subscription, 4)) == [1, 2, 3, 4]
+    with client.subscribe_to_events("counter/queried &1", current=True) as subscription:
+        client.call("counter/queried &1", "add", 5)
+        assert (next(subscription).parse_json(), subscription.cursor) == (1, None)
+        event = next(subscription)
+        assert (event.parse_json(), subscription.cursor) == (6, event.token)

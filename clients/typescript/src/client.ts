@@ -11,10 +11,12 @@ import {
   SequenceError,
 } from "./errors.js";
 import { formatIdHeaders, type Message, type Payload } from "./message.js";
+import type { QueryOptions, QueryPage, QueryResult } from "./query.js";
 import { CellFence, PatternFence, type PatternSubscription, Subscription } from "./subscription.js";
 
 const DEFAULT_TIMEOUT_MS = 5000;
 const MAX_CACHED_VERSIONS = 100_000;
+const QUERY_PAGE_LENGTH = 10_000;
 
 export interface ClientOptions {
   /** The limit of one request with its retries. The default is 5000. */
@@ -53,6 +55,15 @@ function isConclusive(error: CellswarmError): boolean {
     error.code === "sequence_reused" ||
     [AlreadyAppliedError, HandlerError].some((type) => error instanceof type)
   );
+}
+
+function encodeQuery(pattern: string, parameters: Record<string, string | undefined>): string {
+  const [type, ...nameParts] = pattern.split("/");
+  const query = new URLSearchParams({ type, name: nameParts.join("/") });
+  for (const [name, value] of Object.entries(parameters)) {
+    if (value !== undefined) query.set(name, value);
+  }
+  return query.toString();
 }
 
 /** A connection to a swarm through any of its nodes. Calls may run concurrently. */
@@ -103,26 +114,62 @@ export class Client {
     return this.#deliverMessage(message, this.#createDeadline(), false);
   }
 
-  /** Follows the events after the token `after`, or from now if it is omitted. */
-  async subscribeToEvents(cell: string, after?: string): Promise<Subscription> {
+  /**
+   * Follows the events after the token `after`, or from now if it is omitted. With `current`, it
+   * starts with the current values, and repeats them after a gap.
+   */
+  async subscribeToEvents(
+    cell: string,
+    after?: string,
+    { current = false } = {},
+  ): Promise<Subscription> {
     return Subscription.open(
       this.#dispatcher,
-      formatCellPath(cell, "events"),
+      formatCellPath(cell, "events") + (current ? "?current=true" : ""),
       new CellFence(after),
       this.#timeoutMs,
+      current,
     );
   }
 
-  /** Follows all cells that match `pattern`, such as `doser/*`, from now or after a cursor. */
+  /**
+   * Follows all cells that match `pattern`, such as `doser/*`, from now or after a cursor. With
+   * `current`, each cell's events follow its current values.
+   */
   async subscribeToPattern(
     pattern: string,
-    { event, after }: { event?: string; after?: string } = {},
+    { event, after, current }: { event?: string; after?: string; current?: boolean } = {},
   ): Promise<PatternSubscription> {
-    const [type, ...nameParts] = pattern.split("/");
-    const query = new URLSearchParams({ type, name: nameParts.join("/") });
-    if (event !== undefined) query.set("event", event);
-    const path = `/v1/events?${query.toString()}`;
+    const path = `/v1/events?${encodeQuery(pattern, { event, current: current?.toString() })}`;
     return Subscription.open(this.#dispatcher, path, new PatternFence(after), this.#timeoutMs);
+  }
+
+  /** Reads the state `key` of all cells that match `pattern`. The timeout applies to each page. */
+  async queryCells<T = unknown>(
+    pattern: string,
+    key: string,
+    { field, where }: QueryOptions = {},
+  ): Promise<QueryResult<T>> {
+    const result: QueryResult<T> = { cells: [], unavailableCount: 0, isComplete: true };
+    let after: string | undefined;
+    do {
+      const query = encodeQuery(pattern, {
+        key,
+        field,
+        where,
+        after,
+        limit: String(QUERY_PAGE_LENGTH),
+      });
+      const page = await this.getJson<QueryPage<T>>(`/v1/state?${query}`);
+      for (const { is_omitted: isOmitted = false, ...cell } of page.cells) {
+        result.cells.push({ ...cell, isOmitted });
+      }
+      result.unavailableCount += page.unavailable_count;
+      result.isComplete &&= page.is_complete;
+      after = page.next ?? undefined;
+    } while (after !== undefined);
+    result.cells.sort((left, right) => (left.cell < right.cell ? -1 : 1));
+    return result;
   }
 
   /** Deploys a WebAssembly module or JavaScript or TypeScript source. */

@@ -13,6 +13,7 @@ export {
   UnavailableError,
 } from "./errors.js";
 export type { Message, MessageId, Payload } from "./message.js";
+export type { QueriedCell, QueryOptions, QueryResult } from "./query.js";
 export type {
   CellEvent,
   Gap,

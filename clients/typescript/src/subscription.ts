@@ -116,18 +116,23 @@ function createEvent(
 }
 
 export class CellFence implements Fence<CellEvent | Gap> {
+  /** Of the last event. The current values before the stream's start have a token but no ID. */
+  #lastToken = "0";
+
   constructor(public cursor: string | undefined) {}
 
   convertMessage(fields: Fields, delayMs: number): CellEvent | Gap | undefined {
-    const { event: name, id: token, data } = fields;
+    const { event: name, id, token = id, data } = fields;
     if (name === "$gap") return { kind: "gap" };
     if (token === undefined || (this.cursor !== undefined && !isLaterToken(token, this.cursor)))
       return undefined;
+    if (name !== undefined && !isLaterToken(token, this.#lastToken)) return undefined;
     const event =
       name === undefined
         ? undefined
         : createEvent(token, name, { ...fields, payload: data }, delayMs);
-    this.cursor = event?.token ?? token;
+    this.#lastToken = event?.token ?? token;
+    if (id !== undefined) this.cursor = this.#lastToken;
     return name === undefined ? undefined : (event ?? { kind: "gap" });
   }
 }
@@ -247,8 +252,13 @@ export class Subscription<T = CellEvent | Gap> {
     path: string,
     fence: Fence<T>,
     timeoutMs: number,
+    startsWithValues = false,
   ): Promise<Subscription<T>> {
     const subscription = new Subscription(dispatcher, path, fence, timeoutMs);
+    if (startsWithValues) {
+      subscription.#stream = await subscription.#openStream();
+      return subscription;
+    }
     // A stream without a cursor starts with a message that holds only the current position.
     while (subscription.cursor === undefined) await subscription.#receiveMessage();
     return subscription;

@@ -37,6 +37,20 @@ async function takeNotifications(subscription, count) {
   return notifications;
 }
 
+test("queries cells and streams their current values", async () => {
+  for (const amount of [1, 2, 3, 4]) await client.call(`counter/queried &${amount}`, "add", amount);
+  const result = await client.queryCells("counter/queried &*", "total", { where: "> 2" });
+  assert.deepEqual([result.cells.map((row) => row.value), result.isComplete], [[3, 4], true]);
+
+  const takeValues = async (subscription, count) =>
+    (await takeNotifications(subscription, count)).map((event) => event.parseJson());
+  const pattern = await client.subscribeToPattern("counter/queried &*", { current: true });
+  assert.deepEqual((await takeValues(pattern, 4)).sort(), [1, 2, 3, 4]);
+  const cell = await client.subscribeToEvents("counter/queried &1", undefined, { current: true });
+  await client.call("counter/queried &1", "add", 5);
+  assert.deepEqual(await takeValues(cell, 2), [1, 6]);
+});
+
 test("concurrent calls each take effect once", async () => {
   const expected = Array.from({ length: 40 }, (_, index) => index + 1);
   const totals = await Promise.all(expected.map(() => client.call("counter/bed 1?#%é", "add", 1)));

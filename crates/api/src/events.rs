@@ -19,6 +19,15 @@ pub struct EventQuery {
     pub name_pattern: Option<String>,
     /// Selects only the events of this name.
     pub event: Option<String>,
+    /// If true, each cell's events follow its current values.
+    pub current: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CellEventQuery {
+    /// If true, the stream starts with the cell's current values, and repeats them after a gap.
+    pub current: Option<bool>,
 }
 
 impl EventQuery {
@@ -28,6 +37,7 @@ impl EventQuery {
             type_pattern: Some(type_pattern.to_owned()),
             name_pattern: Some(name_pattern.to_owned()),
             event: event_name.map(str::to_owned),
+            current: None,
         }
     }
 

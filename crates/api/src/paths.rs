@@ -27,6 +27,8 @@ pub const CELL_TIMER: &str = "/v1/cells/{type}/{name}/timers/{timer}";
 pub const CELL_TIMER_RETRY: &str = "/v1/cells/{type}/{name}/timers/{timer}/retry";
 /// `GET` with [`crate::FailingCellQuery`] returns [`crate::FailingCellList`].
 pub const ERRORS: &str = "/v1/errors";
+/// `GET` with [`crate::CellStateQuery`] returns [`crate::QueryPage`].
+pub const STATE: &str = "/v1/state";
 /// `GET` returns [`crate::TypeList`].
 pub const TYPES: &str = "/v1/types";
 /// `PUT` deploys the body and returns [`crate::DeploymentInfo`].

@@ -7,8 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
-    CellInfo, CellList, CellListQuery, CellVersion, DeploymentInfo, FailingCellList,
-    FailingCellQuery, MemberList, StateList, StateQuery, StateRestorationQuery, TypeList, headers,
+    CellInfo, CellList, CellListQuery, CellStateQuery, CellVersion, DeploymentInfo,
+    FailingCellList, FailingCellQuery, MemberList, QueryPage, StateList, StateQuery,
+    StateRestorationQuery, TypeList, headers,
 };
 use cellswarm_types::{CellName, ErrorCode};
 use hyper::Method;
@@ -95,6 +96,11 @@ impl Client {
         query: &FailingCellQuery,
     ) -> Result<FailingCellList, ClientError> {
         self.get_json(&append_query(paths::ERRORS, query)).await
+    }
+
+    /// Returns one page of the cells whose state matches `query`.
+    pub async fn query_cells(&self, query: &CellStateQuery) -> Result<QueryPage, ClientError> {
+        self.get_json(&append_query(paths::STATE, query)).await
     }
 
     pub async fn inspect_cell(&self, cell: &CellName) -> Result<CellInfo, ClientError> {

@@ -32,6 +32,8 @@ const MESSAGE_TERMINATOR: &[u8] = b"\n\n";
 pub(crate) struct ServerMessage {
     pub event: Option<String>,
     pub id: Option<String>,
+    /// Replaces `id` in a current value from before the stream's start.
+    pub token: Option<String>,
     pub time: String,
     pub expiry: EventExpiry,
     pub data: String,
@@ -78,6 +80,7 @@ pub(crate) fn parse_message(text: &str) -> ServerMessage {
             "" => message.stream_time = value.parse().ok().map(Duration::from_millis),
             "event" => message.event = Some(value.to_owned()),
             "id" => message.id = Some(value.to_owned()),
+            "token" => message.token = Some(value.to_owned()),
             "time" => message.time = value.to_owned(),
             "expires_in_ms" => message.expiry.expires_in_ms = value.parse().ok(),
             "fallback" => message.expiry.fallback = Some(value.to_owned()),

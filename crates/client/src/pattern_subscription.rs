@@ -58,6 +58,18 @@ impl Client {
         self.open_pattern(paths::EVENTS, query, Some(checkpoint.into())).await
     }
 
+    /// Like [`Self::subscribe_to_pattern`], but each cell's events follow its current values. A
+    /// resumption from a `checkpoint` repeats them.
+    pub async fn subscribe_to_pattern_values(
+        &self,
+        pattern: &CellPattern,
+        event_name: Option<&str>,
+        checkpoint: Option<&str>,
+    ) -> Result<PatternSubscription, ClientError> {
+        let query = EventQuery { current: Some(true), ..EventQuery::new(pattern, event_name) };
+        self.open_pattern(paths::EVENTS, query, checkpoint.map(String::from)).await
+    }
+
     /// Like [`Self::subscribe_to_pattern`], for log lines.
     pub async fn subscribe_to_pattern_logs(
         &self,

@@ -69,13 +69,25 @@ impl Client {
         self.subscribe(format_cell_path(paths::CELL_EVENTS, cell), after)
     }
 
+    /// Like [`Self::subscribe_to_events`], and first delivers the current values that follow `after`.
+    pub fn subscribe_to_current_values(
+        &self,
+        cell: &CellName,
+        after: Option<FencingToken>,
+    ) -> Subscription {
+        self.subscribe(format_cell_path(paths::CELL_EVENTS, cell) + "?current=true", after)
+    }
+
     /// Like [`Self::subscribe_to_events`], for log lines.
     pub fn subscribe_to_logs(&self, cell: &CellName, after: Option<FencingToken>) -> Subscription {
         self.subscribe(format_cell_path(paths::CELL_LOGS, cell), after)
     }
 
     fn subscribe(&self, path: String, cursor: Option<FencingToken>) -> Subscription {
-        Subscription { source: EventSource::new(self.clone(), path), fence: Fence { cursor } }
+        Subscription {
+            source: EventSource::new(self.clone(), path),
+            fence: Fence { cursor, last_token: None },
+        }
     }
 }
 
@@ -99,8 +111,11 @@ impl Subscription {
 }
 
 /// Converts server-sent events to notifications, and drops those at or below `cursor`.
+#[derive(Default)]
 struct Fence {
     cursor: Option<FencingToken>,
+    /// Of the last delivered event. The current values before the stream's start set no cursor.
+    last_token: Option<FencingToken>,
 }
 
 impl Fence {
@@ -108,18 +123,22 @@ impl Fence {
         &mut self,
         message: ServerMessage,
     ) -> Result<Option<Notification>, ClientError> {
-        let token = message.id.map(|id| id.parse::<FencingToken>()).transpose()?;
+        let has_id = message.id.is_some();
+        let token =
+            message.id.or(message.token).map(|id| id.parse::<FencingToken>()).transpose()?;
         let notification = match (message.event.as_deref(), token) {
             (Some(GAP_EVENT), _) => Some(Notification::Gap),
-            (Some(name), Some(token)) if Some(token) > self.cursor => {
+            (Some(name), Some(token)) if Some(token) > self.cursor.max(self.last_token) => {
                 let event = decode_event(token, &message.time, name, message.data, message.expiry)?;
                 let event = event.apply_delay(message.delay);
-                self.cursor = event.as_ref().map(|event| event.token);
+                self.last_token = Some(event.as_ref().map_or(token, |event| event.token));
                 Some(event.map_or(Notification::Gap, Notification::Event))
             }
             _ => None,
         };
-        self.cursor = self.cursor.max(token);
+        if has_id {
+            self.cursor = self.cursor.max(token).max(self.last_token);
+        }
         Ok(notification)
     }
 }
@@ -166,7 +185,7 @@ mod tests {
 
     #[test]
     fn drops_events_at_or_below_the_highest_token() {
-        let mut fence = Fence { cursor: None };
+        let mut fence = Fence::default();
         let delivered = ["0-5-0", "0-5-0", "0-4-9", "0-5-1", "1-1-0", "0-9-0"].map(|token| {
             fence.handle_message(create_message(Some("pump"), token)).unwrap().is_some()
         });
@@ -175,7 +194,7 @@ mod tests {
 
     #[test]
     fn advances_the_cursor_on_a_heartbeat() {
-        let mut fence = Fence { cursor: None };
+        let mut fence = Fence::default();
         assert_eq!(fence.handle_message(create_message(None, "0-7-0")).unwrap(), None);
         assert_eq!(fence.cursor, Some(FencingToken { version: 7, index: 0 }));
     }
@@ -184,8 +203,7 @@ mod tests {
     fn decodes_the_expiry_fields() {
         let decode_fields = |fields: &str| {
             let message = parse_message(&format!("time: {TIME}\nid: 0-1-0\n{fields}\nevent: a"));
-            let Ok(Some(Notification::Event(event))) =
-                Fence { cursor: None }.handle_message(message)
+            let Ok(Some(Notification::Event(event))) = Fence::default().handle_message(message)
             else {
                 panic!("no event for {fields}");
             };

@@ -12,8 +12,8 @@ use cellswarm_api::{
 };
 use cellswarm_calendar::{format_unix_time, parse_past_time};
 use cellswarm_types::{
-    CellDescription, CellError, CellName, ErrorCode, ErrorRecord, FailureSummary, Operation,
-    ReplicaId, UnixTime,
+    CellDescription, CellError, CellName, ErrorRecord, FailureSummary, Operation, ReplicaId,
+    UnixTime,
 };
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -106,21 +106,10 @@ fn parse_query(
     grant: TokenGrant,
     now: UnixTime,
 ) -> Result<FailureQuery, CellError> {
-    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    if !(1..=MAX_LIMIT).contains(&limit) {
-        let message = format!("limit is {limit}, but must be 1 to {MAX_LIMIT}");
-        return Err(ErrorCode::InvalidRequest.with_message(message));
-    }
+    let limit = crate::listing::parse_limit(query.limit, DEFAULT_LIMIT, MAX_LIMIT)?;
     let since = query.since.as_deref().map_or(Ok(0), |text| parse_past_time(text, now))?;
     let (order, after) = (query.order.unwrap_or_default(), query.after.unwrap_or_default());
-    Ok(FailureQuery {
-        since,
-        type_name: query.type_name,
-        grant,
-        order,
-        after,
-        limit: limit as usize,
-    })
+    Ok(FailureQuery { since, type_name: query.type_name, grant, order, after, limit })
 }
 
 impl Control {

@@ -25,6 +25,7 @@ mod message_id;
 mod modules;
 mod peer_service;
 mod placement;
+mod query;
 mod rate_limit;
 mod recovery;
 mod status;
@@ -67,6 +68,7 @@ pub struct Control {
     start_time: std::time::Instant,
     status: status::StatusCache,
     recovery: recovery::RecoveryState,
+    surveys: query::SurveyState,
 }
 
 impl Control {
@@ -82,6 +84,7 @@ impl Control {
             key_file,
             start_time: std::time::Instant::now(),
             recovery: recovery::RecoveryState::default(),
+            surveys: query::SurveyState::default(),
         });
         control.load_stored_catalog().await;
         control.start_catalog_services();
@@ -99,6 +102,7 @@ impl Control {
         control.register_service(Self::handle_deletion_survey);
         control.register_service(Self::handle_failure_query);
         control.start_recovery_services();
+        control.start_query_services();
         tokio::spawn(control.clone().finish_abandoned_restores());
         tokio::spawn(control.clone().maintain_key_file());
         control

@@ -82,16 +82,29 @@ impl NameFilter {
     }
 }
 
-fn parse_query(query: &CellListQuery) -> Result<(Cursor, usize), CellError> {
-    let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
-    if !(1..=MAX_LIMIT).contains(&limit) {
-        let message = format!("limit is {limit}, but must be 1 to {MAX_LIMIT}");
+/// Returns the length of a page.
+pub(crate) fn parse_limit(
+    limit: Option<u32>,
+    default_limit: u32,
+    max_limit: u32,
+) -> Result<usize, CellError> {
+    let limit = limit.unwrap_or(default_limit);
+    if !(1..=max_limit).contains(&limit) {
+        let message = format!("limit is {limit}, but must be 1 to {max_limit}");
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
-    let cursor = query.after.as_deref().map(str::parse).transpose().map_err(|_| {
-        ErrorCode::InvalidRequest.with_message("after must be the \"next\" of the previous page")
-    })?;
-    Ok((cursor.unwrap_or_default(), limit as usize))
+    Ok(limit as usize)
+}
+
+pub(crate) fn create_cursor_error() -> CellError {
+    ErrorCode::InvalidRequest.with_message("after must be the \"next\" of the previous page")
+}
+
+fn parse_query(query: &CellListQuery) -> Result<(Cursor, usize), CellError> {
+    let limit = parse_limit(query.limit, DEFAULT_LIMIT, MAX_LIMIT)?;
+    let cursor =
+        query.after.as_deref().map(str::parse).transpose().map_err(|_| create_cursor_error())?;
+    Ok((cursor.unwrap_or_default(), limit))
 }
 
 impl Control {

@@ -3,20 +3,24 @@
 //! A request can be delivered more than once, so every handler must be idempotent.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_membership::Member;
+use cellswarm_membership::{Member, Mode};
 use cellswarm_types::codec::{self, DecodeError};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
-use futures_util::stream::{self, StreamExt, TryStreamExt};
+use futures_util::stream::{self, Stream, StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Control, Deadline};
 
 /// Limits the replies that converge on one link at a time.
 pub(crate) const MAX_CONCURRENT_MEMBER_CALLS: usize = 32;
+/// The same for short replies.
+const MAX_CONCURRENT_SURVEY_CALLS: usize = 256;
 
 /// The request of one service.
 pub(crate) trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -57,6 +61,10 @@ pub enum ServiceId {
     ConfirmCalendar = 57,
     ProbeAddresses = 60,
     CheckAddresses = 61,
+    SurveyState = 72,
+    ConfirmClaims = 73,
+    SurveyFollowers = 74,
+    ListHostedCells = 75,
 }
 
 impl Control {
@@ -105,11 +113,10 @@ impl Control {
     ) -> Result<Vec<(ReplicaId, S::Reply)>, CellError> {
         let call_member = |index: usize| async move {
             let profile = &members[index].profile;
-            let result = tokio::select! {
-                result = self.call_service(profile.replica, request, Priority::Background, deadline) => result,
-                error = self.wait_for_failure(profile.replica) => Err(error),
-            };
-            match result {
+            match self
+                .call_live_member(profile.replica, request, Priority::Background, deadline)
+                .await
+            {
                 Ok(reply) => Ok((profile.replica, reply)),
                 Err(error) => {
                     Err(error.code.with_message(format!("{}: {}", profile.name, error.message)))
@@ -118,6 +125,49 @@ impl Control {
         };
         let calls = stream::iter(0..members.len()).map(call_member);
         calls.buffer_unordered(MAX_CONCURRENT_MEMBER_CALLS).try_collect().await
+    }
+
+    /// Like [`Self::call_service`], but fails as soon as gossip reports `member` down.
+    pub(crate) async fn call_live_member<S: PeerService>(
+        &self,
+        member: ReplicaId,
+        request: &S,
+        priority: Priority,
+        deadline: Deadline,
+    ) -> Result<S::Reply, CellError> {
+        tokio::select! {
+            result = self.call_service(member, request, priority, deadline) => result,
+            error = self.wait_for_failure(member) => Err(error),
+        }
+    }
+
+    /// Calls `members`, one per `start_interval`, and yields their results as they arrive.
+    /// `create_deadline` runs at the start of each call.
+    pub(crate) fn survey_members<'a, S: PeerService>(
+        &'a self,
+        members: Vec<ReplicaId>,
+        request: &'a S,
+        start_interval: Duration,
+        create_deadline: impl Fn() -> Deadline + Copy + Send + 'a,
+    ) -> impl Stream<Item = (ReplicaId, Result<S::Reply, CellError>)> {
+        let start_time = Instant::now();
+        let calls =
+            stream::iter(members.into_iter().zip(0..)).map(move |(member, index)| async move {
+                sleep_until(start_time + start_interval * index).await;
+                (
+                    member,
+                    self.call_live_member(member, request, Priority::Live, create_deadline()).await,
+                )
+            });
+        calls.buffer_unordered(MAX_CONCURRENT_SURVEY_CALLS)
+    }
+
+    /// Includes this node.
+    pub(crate) fn list_live_replicas(&self) -> Vec<ReplicaId> {
+        let members = self.get_members();
+        let live =
+            members.iter().filter(|member| member.is_alive() && member.mode != Mode::Removed);
+        live.map(|member| member.profile.replica).collect()
     }
 
     async fn wait_for_failure(&self, replica: ReplicaId) -> CellError {

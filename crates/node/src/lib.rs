@@ -16,6 +16,7 @@ mod heap;
 mod lifecycle;
 mod memory_level;
 mod memory_monitor;
+mod query;
 mod recovery;
 mod shared;
 mod socket;

@@ -26,6 +26,7 @@ mod packing;
 mod peer_monitor;
 mod protocol;
 mod proxy;
+pub mod query;
 mod record;
 mod replica;
 mod replica_table;

@@ -1,5 +1,7 @@
 //! The entry point: passes each input to the ingress or to a replica.
 
+mod query;
+
 use std::time::Duration;
 
 use cellswarm_types::codec::decode;
@@ -16,6 +18,7 @@ use crate::ingress::{Caller, Ingress, OfferedCall, OverloadPolicy, Screening, Su
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::proxy::Proxies;
+use crate::query::StateReader;
 use crate::replica::Replica;
 use crate::replica_table::{PrefetchDepth, ReplicaTable};
 use crate::run_forecast::prepare_ready_cells;
@@ -38,6 +41,7 @@ struct Components {
     replicas: ReplicaTable,
     maintenance: Maintenance,
     subscriptions: Subscriptions,
+    state_reader: StateReader,
 }
 
 impl Protocol {
@@ -50,6 +54,7 @@ impl Protocol {
             replicas,
             maintenance: Maintenance::default(),
             subscriptions: Subscriptions::default(),
+            state_reader: StateReader::default(),
         };
         Self { settings, node: NodeState::default(), components }
     }
@@ -157,6 +162,14 @@ impl Protocol {
         value: LoadedValue,
     ) {
         let (components, context) = &mut self.split(environment);
+        if components.state_reader.handle_loaded_value(
+            context,
+            &components.replicas,
+            load_id,
+            &value,
+        ) {
+            return;
+        }
         context.node.scheduler.value_loads.finish_load(cell);
         if context.node.patch_bases.is_loading(cell, load_id) {
             return components.replicas.handle_patch_base(context, cell, value);
@@ -178,7 +191,10 @@ impl Protocol {
         bytes: Option<&[u8]>,
     ) {
         let (components, context) = &mut self.split(environment);
-        components.replicas.handle_read_pages(context, read_id, bytes);
+        if !components.state_reader.handle_read_pages(context, &components.replicas, read_id, bytes)
+        {
+            components.replicas.handle_read_pages(context, read_id, bytes);
+        }
     }
 
     /// Reports a new base of `cell`. Call it before the previous one becomes unreadable.

@@ -14,6 +14,7 @@ from .errors import (
     UnavailableError,
 )
 from .message import Message, MessageId
+from .query import QueriedCell, QueryResult
 from .subscription import Event, Gap, PatternSubscription, Subscription, UnavailableCell
 
 __all__ = [
@@ -31,6 +32,8 @@ __all__ = [
     "OutcomeUnknownError",
     "OverloadedError",
     "PatternSubscription",
+    "QueriedCell",
+    "QueryResult",
     "Reply",
     "SequenceError",
     "Subscription",

@@ -19,9 +19,11 @@ from .errors import (
     UnavailableError,
 )
 from .message import Message, MessageId
+from .query import QueriedCell, QueryResult
 from .subscription import PatternSubscription, Subscription
 
 _MAX_CACHED_VERSIONS = 100_000
+_QUERY_PAGE_LENGTH = 10_000
 # These errors come from the cell's record of the message ID, so they hold for every attempt.
 _CONCLUSIVE_CODES = frozenset(
     [
@@ -33,6 +35,11 @@ _CONCLUSIVE_CODES = frozenset(
         "outbox_full",
     ]
 )
+
+
+def _encode_query(pattern: str, **parameters: str | int | None) -> str:
+    parameters["type"], _, parameters["name"] = pattern.partition("/")
+    return urlencode({name: value for name, value in parameters.items() if value is not None})
 
 
 @dataclass(frozen=True)
@@ -107,21 +114,54 @@ class Client:
         """Sends a message with the caller's own ID, or resends one whose outcome is unknown."""
         return self._deliver_message(message, self._create_deadline(), is_new=False)
 
-    def subscribe_to_events(self, cell: str, after: str | None = None) -> Subscription:
-        """Follows the events after the token `after`, or from now if it is `None`."""
-        path = format_cell_path(cell, "events")
-        return Subscription(self._dispatcher, path, after, self._timeout)
+    def subscribe_to_events(
+        self, cell: str, after: str | None = None, *, current: bool = False
+    ) -> Subscription:
+        """Follows the events after the token `after`, or from now if it is `None`.
+
+        With `current`, it starts with the current values, and repeats them after a gap.
+        """
+        path = format_cell_path(cell, "events") + ("?current=true" if current else "")
+        return Subscription(self._dispatcher, path, after, self._timeout, current)
 
     def subscribe_to_pattern(
-        self, pattern: str, event: str | None = None, after: str | None = None
+        self,
+        pattern: str,
+        event: str | None = None,
+        after: str | None = None,
+        *,
+        current: bool = False,
     ) -> PatternSubscription:
-        """Follows all cells that match `pattern`, such as `doser/*`, from now or after a cursor."""
-        type_pattern, _, name_pattern = pattern.partition("/")
-        query = {"type": type_pattern, "name": name_pattern}
-        if event is not None:
-            query["event"] = event
-        path = "/v1/events?" + urlencode(query)
-        return PatternSubscription(self._dispatcher, path, after, self._timeout)
+        """Follows all cells that match `pattern`, such as `doser/*`, from now or after a cursor.
+
+        With `current`, each cell's events follow its current values.
+        """
+        query = _encode_query(pattern, event=event, current="true" if current else None)
+        return PatternSubscription(self._dispatcher, "/v1/events?" + query, after, self._timeout)
+
+    def query_cells(
+        self, pattern: str, key: str, *, field: str | None = None, where: str | None = None
+    ) -> QueryResult:
+        """Reads the state `key` of all cells that match `pattern`, such as `bed/*`.
+
+        `field` is a JSON Pointer, such as `/ph`, and `where` a condition, such as `> 6.5`. The
+        client's timeout applies to each page.
+        """
+        result, after = QueryResult(), None
+        while True:
+            query = _encode_query(
+                pattern, key=key, field=field, where=where, after=after, limit=_QUERY_PAGE_LENGTH
+            )
+            page = self.get_json("/v1/state?" + query)
+            result.cells += [
+                QueriedCell(row["cell"], row["value"], row["version"], "is_omitted" in row)
+                for row in page["cells"]
+            ]
+            result.unavailable_count += page["unavailable_count"]
+            result.is_complete &= page["is_complete"]
+            if (after := page["next"]) is None:
+                result.cells.sort(key=lambda row: row.cell)
+                return result
 
     def deploy_type(self, type_name: str, module: bytes) -> Any:
         """Deploys a WebAssembly module or JavaScript or TypeScript source."""

@@ -154,7 +154,12 @@ class _EventStream(ABC, Generic[_Notification]):
     """An endless iterator over server-sent events, which reconnects through other nodes."""
 
     def __init__(
-        self, dispatcher: Dispatcher, path: str, after: str | None, timeout: float
+        self,
+        dispatcher: Dispatcher,
+        path: str,
+        after: str | None,
+        timeout: float,
+        starts_with_values: bool = False,
     ) -> None:
         self.cursor = after
         """The position to store in order to resume in another process."""
@@ -164,7 +169,7 @@ class _EventStream(ABC, Generic[_Notification]):
         self._is_closed = False
         self._open_stream()
         # A stream without a cursor starts with a message that holds only the current position.
-        while self.cursor is None:
+        while self.cursor is None and not starts_with_values:
             self._receive_message()
 
     def __enter__(self: _Stream) -> _Stream:
@@ -226,18 +231,25 @@ class Subscription(_EventStream[Event | Gap]):
     timeout. Iterating again then resumes without loss.
     """
 
+    # Of the last event. The current values before the stream's start have a token but no ID.
+    _last_token = "0"
+
     def _convert_message(self, fields: dict[str, str]) -> Event | Gap | None:
-        name, token = fields.get("event"), fields.get("id")
+        name, token = fields.get("event"), fields.get("id", fields.get("token"))
         if name == "$gap":
             return Gap()
         if token is None or (self.cursor and _parse_token(token) <= _parse_token(self.cursor)):
             return None
-        self.cursor = token
         if name is None:
+            self.cursor = token
+            return None
+        if _parse_token(token) <= _parse_token(self._last_token):
             return None
         event = _create_event(token, name, fields.get("data", ""), fields)
-        if delivered := _apply_delay(event, self._clock.get_delay()):
-            self.cursor = delivered.token
+        delivered = _apply_delay(event, self._clock.get_delay())
+        self._last_token = delivered.token if delivered else token
+        if "id" in fields:
+            self.cursor = self._last_token
         return delivered or Gap()
 
 

@@ -24,6 +24,7 @@ mod members;
 mod new;
 mod node;
 mod placement;
+mod query;
 mod reboot;
 mod recover;
 mod restore;
@@ -72,6 +73,8 @@ pub enum Command {
     Cell(cell::Arguments),
     /// Retry or cancel a timer of a cell
     Timer(timer::Arguments),
+    /// List one state key of the cells that match a pattern and a condition
+    Query(query::Arguments),
     /// List the cells whose calls, timers or sends have failed, and why
     Errors(errors::Arguments),
     /// Name risky topology, slow disks and other problems, each with its remedy
@@ -137,6 +140,7 @@ impl Command {
             Self::Tail(arguments) => tail::run(arguments).await,
             Self::Cell(arguments) => cell::run(arguments).await,
             Self::Timer(arguments) => timer::run(arguments).await,
+            Self::Query(arguments) => query::run(arguments).await,
             Self::Errors(arguments) => errors::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,

@@ -31,6 +31,9 @@ pub struct Arguments {
     /// Start after this event ID; 0-0-0 includes all stored events, also of a pattern [default: only new events]
     #[arg(long, value_name = "ID")]
     after: Option<FencingToken>,
+    /// Start with the current value of each event name
+    #[arg(long, conflicts_with = "after")]
+    current: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
@@ -109,6 +112,7 @@ async fn follow_cell(
     arguments: &Arguments,
 ) -> Result<Infallible> {
     let mut subscription = match stream {
+        Stream::Events if arguments.current => client.subscribe_to_current_values(cell, None),
         Stream::Events => client.subscribe_to_events(cell, arguments.after),
         Stream::Logs => client.subscribe_to_logs(cell, arguments.after),
     };
@@ -142,6 +146,9 @@ async fn follow_pattern(
     };
     let after = arguments.after.map(convert_token).transpose()?;
     let mut subscription = retry_transient_errors(async || match stream {
+        Stream::Events if arguments.current => {
+            client.subscribe_to_pattern_values(pattern, arguments.event.as_deref(), None).await
+        }
         Stream::Events => {
             client.subscribe_to_pattern(pattern, arguments.event.as_deref(), after).await
         }

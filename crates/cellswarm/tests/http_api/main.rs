@@ -13,6 +13,7 @@ mod keys;
 mod labels;
 mod limits;
 mod maintenance;
+mod queries;
 mod recovery;
 mod relays;
 mod sends;

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use cellswarm_api::{CellCounts, FailureScenario, NodeStatus, SwarmStatus};
 use cellswarm_membership::{Member, Mode, Placement};
-use cellswarm_types::{CellError, ErrorCode, LatencyHistogram, Priority, ReplicaId};
-use futures_util::{StreamExt, stream};
+use cellswarm_types::{CellError, ErrorCode, LatencyHistogram, ReplicaId};
+use futures_util::StreamExt;
 use report::{NodeReport, ReportRequest, Sample};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -26,7 +26,6 @@ use crate::{Control, Deadline, PeerService, describe_member};
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the collecting node's traffic near 5% of a 10 Mbit/s link, whatever the swarm's size.
 const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
-const MAX_CONCURRENT_QUERIES: usize = 256;
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
@@ -112,21 +111,11 @@ impl Control {
         &self,
         request: &S,
     ) -> BTreeMap<ReplicaId, S::Reply> {
-        let members = self.get_members();
-        let replicas: Vec<_> = members
-            .iter()
-            .filter(|member| is_live_member(member))
-            .map(|member| member.profile.replica)
-            .collect();
-        let replies = stream::iter(replicas).map(|replica| async move {
-            let reply = self
-                .call_service(replica, request, Priority::Live, Deadline::after(QUERY_TIMEOUT))
-                .await;
-            reply.ok().map(|reply| (replica, reply))
-        });
+        let (members, create_deadline) =
+            (self.list_live_replicas(), || Deadline::after(QUERY_TIMEOUT));
+        let replies = self.survey_members(members, request, Duration::ZERO, create_deadline);
         replies
-            .buffer_unordered(MAX_CONCURRENT_QUERIES)
-            .filter_map(std::future::ready)
+            .filter_map(|(member, reply)| async move { Some((member, reply.ok()?)) })
             .collect()
             .await
     }

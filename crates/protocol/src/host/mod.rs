@@ -251,6 +251,11 @@ impl Host {
         }
     }
 
+    /// Returns the version of the value in memory, which may be uncommitted.
+    pub fn get_version(&self) -> Version {
+        self.version
+    }
+
     /// True if the value in memory differs from the stored one.
     pub fn has_unproposed_changes(&self) -> bool {
         self.version > self.replication.proposed_version()

@@ -1,5 +1,7 @@
 //! Stores packed replicas without an allocation or spare capacity per replica.
 
+use std::ops::RangeInclusive;
+
 use cellswarm_types::codec::{append_varint, decode_next, decode_varint, encode_into};
 use cellswarm_types::{Ballot, CellId, CellName, Config, LogPosition, ReplicaId, ValueId};
 use rustc_hash::FxHashMap;
@@ -202,6 +204,15 @@ impl PackedTable {
         let bucket = self.get_bucket_index(cell);
         let start = self.get_slots(bucket).partition_point(|slot| { slot.cell } < cell);
         self.iter_slots(bucket, start)
+    }
+
+    pub fn iter_range(
+        &self,
+        cells: RangeInclusive<CellId>,
+    ) -> impl Iterator<Item = PackedEntry<'_>> {
+        let buckets = self.get_bucket_index(*cells.start())..=self.get_bucket_index(*cells.end());
+        let entries = buckets.flat_map(|bucket| self.iter_slots(bucket, 0));
+        entries.filter(move |entry| cells.contains(&entry.replica.cell))
     }
 
     fn get_slots(&self, bucket: usize) -> &[Slot] {

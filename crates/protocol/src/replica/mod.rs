@@ -9,6 +9,7 @@ mod packing;
 mod paging;
 mod pre_vote;
 mod quarantine;
+mod query;
 mod reconfiguration;
 mod transfer;
 

@@ -11,6 +11,8 @@ mod patch_bases;
 mod prefetch;
 mod value_cache;
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use cell_map::CellMap;
 use cellswarm_types::mutation::is_mutation_active;
@@ -181,6 +183,13 @@ impl ReplicaTable {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Replica> {
         self.entries.values().map(|entry| &entry.replica)
+    }
+
+    pub fn iter_range(&self, cells: RangeInclusive<CellId>) -> impl Iterator<Item = &Replica> {
+        self.entries
+            .keys()
+            .filter(move |cell| cells.contains(cell))
+            .filter_map(|&cell| self.get(cell))
     }
 
     pub fn list_cells(&self) -> Vec<CellId> {

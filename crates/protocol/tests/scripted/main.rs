@@ -24,6 +24,7 @@ mod memory;
 mod packed_timers;
 mod packing;
 mod paging;
+mod queries;
 mod register;
 mod relay;
 mod repair;

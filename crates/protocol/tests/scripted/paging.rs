@@ -75,7 +75,7 @@ fn fold_value(cluster: &mut ScriptedCluster) {
 }
 
 /// Node 0 hosts [`CELL`], and has evicted its pages.
-fn create_paged_cluster() -> ScriptedCluster {
+pub fn create_paged_cluster() -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
     cluster.call(0, "paged", "fill:key-0").unwrap();
     cluster.run_for(8000);

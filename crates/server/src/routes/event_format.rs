@@ -20,6 +20,9 @@ pub const HEARTBEAT: &str = "\n";
 pub enum StreamFormat {
     /// The ID is the event's token, and the data is its payload.
     OneCell,
+    /// Like `OneCell`, for the current values that precede the stream's start. Their token is no ID,
+    /// because a resumption from it would replay earlier events.
+    InitialValue,
     /// The ID is a checkpoint, and the data is an [`EventEnvelope`].
     ManyCells,
 }
@@ -57,10 +60,10 @@ impl StreamFormat {
         let CurrentValueInfo { name, token, payload, expiry } = describe_event(event, lifetime);
         let (token, time) = (Some(token), Some(format_event_time(event)));
         match self {
-            Self::OneCell => {
+            Self::OneCell | Self::InitialValue => {
                 let fields = [
                     ("time", time),
-                    ("id", token),
+                    (if self == Self::OneCell { "id" } else { "token" }, token),
                     (
                         "expires_in_ms",
                         expiry.expires_in_ms.map(|lifetime_ms| lifetime_ms.to_string()),
@@ -96,7 +99,7 @@ impl StreamFormat {
 
     pub fn format_gap(self, cell: &CellName, token: FencingToken) -> String {
         match self {
-            Self::OneCell => format_message(GAP_EVENT, "{}"),
+            Self::OneCell | Self::InitialValue => format_message(GAP_EVENT, "{}"),
             Self::ManyCells => format_cell_status(GAP_EVENT, cell, Some(token)),
         }
     }

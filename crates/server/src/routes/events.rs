@@ -15,14 +15,14 @@ use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use cellswarm_api::headers::NODE_TIME_MS;
-use cellswarm_api::{EVENT_HEARTBEAT_MS, EventQuery, Scope, paths};
+use cellswarm_api::{CellEventQuery, EVENT_HEARTBEAT_MS, EventQuery, Scope, paths};
 use cellswarm_control::{Control, Reservation, Resource};
 use cellswarm_membership::Mode;
 use cellswarm_node::Subscriber;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
-    CalendarStart, CellError, CellName, CellSelector, ErrorCode, Event, EventBatch, EventPosition,
-    EventStream, Interest, SwarmTime, UpdateKind, validate_identifier,
+    CalendarStart, CellError, CellName, CellPattern, CellSelector, ErrorCode, Event, EventBatch,
+    EventPosition, EventStream, FencingToken, Interest, SwarmTime, UpdateKind, validate_identifier,
 };
 use futures_util::stream::{self, StreamExt};
 use utoipa_axum::routes;
@@ -32,7 +32,9 @@ use super::event_format::{
     HEARTBEAT, StreamFormat, format_error, format_position, format_stream_time,
     format_unavailable_cell,
 };
-use crate::http::{ApiResult, Caller, CellPath, QueryString, parse_header, reserve_bytes};
+use crate::http::{
+    ApiError, ApiResult, Caller, CellPath, QueryString, parse_header, reserve_bytes,
+};
 
 const LAST_EVENT_ID: &str = "last-event-id";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(EVENT_HEARTBEAT_MS as u64);
@@ -57,10 +59,17 @@ pub fn create_router() -> ApiRouter {
 
 /// Streams a cell's events. The cell need not exist yet.
 #[utoipa::path(get, path = paths::CELL_EVENTS,
-    params(("Last-Event-ID" = Option<String>, Header, description = "Resumes after this event.")),
+    params(CellEventQuery,
+        ("Last-Event-ID" = Option<String>, Header, description = "Resumes after this event.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
-async fn stream_events(caller: Caller, path: CellPath, headers: HeaderMap) -> ApiResult<Response> {
-    open_cell_stream(caller, path.cell, EventStream::Events, &headers).await
+async fn stream_events(
+    caller: Caller,
+    path: CellPath,
+    QueryString(query): QueryString<CellEventQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    open_cell_stream(caller, path.cell, EventStream::Events, query.current == Some(true), &headers)
+        .await
 }
 
 /// Streams a cell's log lines, as events named `log`.
@@ -68,7 +77,7 @@ async fn stream_events(caller: Caller, path: CellPath, headers: HeaderMap) -> Ap
     params(("Last-Event-ID" = Option<String>, Header, description = "Resumes after this line.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 async fn stream_logs(caller: Caller, path: CellPath, headers: HeaderMap) -> ApiResult<Response> {
-    open_cell_stream(caller, path.cell, EventStream::Logs, &headers).await
+    open_cell_stream(caller, path.cell, EventStream::Logs, false, &headers).await
 }
 
 /// Streams the events of all matching cells, including cells that are created later.
@@ -101,12 +110,18 @@ async fn open_cell_stream(
     caller: Caller,
     cell: CellName,
     stream: EventStream,
+    includes_current_values: bool,
     headers: &HeaderMap,
 ) -> ApiResult<Response> {
     caller.authorize_cell(Scope::Read, &cell).await?;
     let start =
         parse_header(headers, LAST_EVENT_ID)?.map_or(EventPosition::Now, EventPosition::After);
-    let interest = Interest { stream, start, ..Interest::new(CellSelector::Cell(cell)) };
+    let interest = Interest {
+        stream,
+        start,
+        includes_current_values,
+        ..Interest::new(CellSelector::Cell(cell))
+    };
     Subscription::start_response(caller, interest).await
 }
 
@@ -119,15 +134,11 @@ async fn open_pattern_stream(
     let pattern = query.parse_pattern()?;
     let event_name = query.event.filter(|name| !name.is_empty());
     event_name.as_deref().map_or(Ok(()), |name| validate_identifier("event name", name))?;
-    match pattern.split_parts().0 {
-        type_pattern if type_pattern.contains('*') => {
-            caller.authorize_resource(Scope::Read, Resource::Swarm)?;
-        }
-        type_name => {
-            let control = caller.authorize_resource(Scope::Read, Resource::AnyCellOf(type_name))?;
-            control.require_type(type_name, caller.deadline).await?;
-        }
+    let includes_current_values = query.current == Some(true);
+    if includes_current_values && stream == EventStream::Logs {
+        return Err(ApiError::new_invalid("current applies only to events, not to log lines"));
     }
+    authorize_pattern(&caller, &pattern).await?;
     let (start, calendar_start) = match parse_header(headers, LAST_EVENT_ID)? {
         Some(checkpoint) if precedes_restore(&caller, &checkpoint).await? => {
             (EventPosition::Since(0), None)
@@ -145,8 +156,29 @@ async fn open_pattern_stream(
         }
     };
     let cells = CellSelector::Pattern(pattern);
-    let interest = Interest { stream, event_name, start, calendar_start, ..Interest::new(cells) };
+    let interest = Interest {
+        stream,
+        event_name,
+        start,
+        calendar_start,
+        includes_current_values,
+        ..Interest::new(cells)
+    };
     Subscription::start_response(caller, interest).await
+}
+
+/// The caller must still skip the cells that the token does not cover.
+pub(super) async fn authorize_pattern(caller: &Caller, pattern: &CellPattern) -> ApiResult<()> {
+    match pattern.split_parts().0 {
+        type_pattern if type_pattern.contains('*') => {
+            caller.authorize_resource(Scope::Read, Resource::Swarm)?;
+        }
+        type_name => {
+            let control = caller.authorize_resource(Scope::Read, Resource::AnyCellOf(type_name))?;
+            control.require_type(type_name, caller.deadline).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns a value from 1 to [`MAX_SWARM_TAG`].
@@ -220,6 +252,7 @@ enum Message {
         cell: CellName,
         event: Event,
         expires_at: Option<Instant>,
+        format: StreamFormat,
     },
 }
 
@@ -239,6 +272,8 @@ struct Subscription {
     format: StreamFormat,
     swarm_tag: u64,
     calendar_start: Option<CalendarStart>,
+    /// In a stream of one cell, the position after `messages`. It is `None` before the start.
+    cursor: Option<FencingToken>,
     messages: VecDeque<Message>,
     /// The memory of `messages`.
     message_bytes: usize,
@@ -250,6 +285,17 @@ fn create_unavailable_error(cell: Option<CellName>) -> CellError {
         Some(cell) => format!("this node reaches no majority of the replicas of cell {cell}; subscribe again, through any node"),
         None => "this node reaches too few nodes to serve the subscription; subscribe again, through another node".to_owned(),
     })
+}
+
+/// Returns the token of the last value that has expired before its delivery, without a fallback.
+/// With current values, a batch has such an event only among its ended values.
+fn find_missed_value(batch: &EventBatch, cursor: Option<FencingToken>) -> Option<FencingToken> {
+    let is_missed = |&token: &FencingToken| {
+        token.version > batch.base_version
+            && Some(token) > cursor
+            && batch.events.iter().all(|event| event.token != token)
+    };
+    batch.ended_values.iter().map(|value| value.token).filter(is_missed).max()
 }
 
 impl Subscription {
@@ -271,6 +317,7 @@ impl Subscription {
             subscriber,
             format,
             calendar_start,
+            cursor: if let EventPosition::After(token) = start { Some(token) } else { None },
             messages: VecDeque::new(),
             message_bytes: 0,
             reservation,
@@ -358,15 +405,15 @@ impl Subscription {
             self.message_bytes -= message.estimate_memory_bytes();
             match message {
                 Message::Text(text) => chunk += &text,
-                Message::Event { cell, event, expires_at } => {
+                Message::Event { cell, event, expires_at, format } => {
                     let lifetime =
                         expires_at.map(|time| time.saturating_duration_since(Instant::now()));
                     if lifetime != Some(Duration::ZERO) {
-                        chunk += &self.format.format_event(&cell, &event, lifetime);
+                        chunk += &format.format_event(&cell, &event, lifetime);
                     } else if let Some(fallback) = event.create_fallback() {
-                        chunk += &self.format.format_event(&cell, &fallback, None);
+                        chunk += &format.format_event(&cell, &fallback, None);
                     } else {
-                        chunk += &self.format.format_expired_event(&cell, &event);
+                        chunk += &format.format_expired_event(&cell, &event);
                     }
                 }
             }
@@ -406,10 +453,18 @@ impl Subscription {
     }
 
     fn queue_batch(&mut self, batch: EventBatch) {
-        let EventBatch { cell, events, expired_commands, mut gap, cursor, .. } = batch;
-        let position =
-            (events.is_empty() && self.format == StreamFormat::OneCell).then_some(cursor);
-        let format = self.format;
+        let mut gap = batch.gap.max(find_missed_value(&batch, self.cursor));
+        let EventBatch { cell, mut events, current_values, expired_commands, cursor, .. } = batch;
+        let is_one_cell = self.format == StreamFormat::OneCell;
+        let position = (events.is_empty() && is_one_cell).then_some(cursor);
+        let is_start = is_one_cell && self.cursor.is_none() && events.is_empty();
+        let format = if is_start { StreamFormat::InitialValue } else { self.format };
+        let mut values = current_values.unwrap_or_default();
+        values.retain(|value| {
+            Some(value.token) > self.cursor && events.iter().all(|event| event.token != value.token)
+        });
+        events.extend(values);
+        self.cursor = is_one_cell.then_some(cursor);
         let format_gap = |token| Message::Text(format.format_gap(&cell, token));
         let get_expiry_time = |event: Event| (self.subscriber.get_expiry_time(&event), event);
         let mut events: Vec<_> = events.into_iter().map(get_expiry_time).collect();
@@ -418,7 +473,7 @@ impl Subscription {
         for (expires_at, event) in events {
             // A client drops the events that follow a gap with a higher token.
             self.queue_messages(gap.take_if(|token| *token < event.token).map(format_gap));
-            self.queue_messages([Message::Event { cell: cell.clone(), event, expires_at }]);
+            self.queue_messages([Message::Event { cell: cell.clone(), event, expires_at, format }]);
         }
         self.queue_messages(gap.map(format_gap));
         self.queue_messages(position.map(|cursor| Message::Text(format_position(cursor))));

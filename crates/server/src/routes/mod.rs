@@ -17,6 +17,7 @@ mod openapi;
 mod pipeline;
 mod placement;
 mod probes;
+mod query;
 mod sinks;
 mod status;
 mod swarm;
@@ -53,6 +54,7 @@ fn merge_routers() -> ApiRouter {
         .merge(pipeline::create_router())
         .merge(placement::create_router())
         .merge(probes::create_router())
+        .merge(query::create_router())
         .merge(upgrade::create_router())
         .merge(status::create_router())
         .merge(swarm::create_router())
