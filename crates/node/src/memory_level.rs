@@ -20,7 +20,9 @@ const MAX_EXECUTABLE_BYTES: u64 = 26 << 20;
 // Each step begins below this much headroom. Exhaustion begins at 0.
 const TRIMMING_HEADROOM_BYTES: i64 = 6 * MIB;
 const PRESSURE_HEADROOM_BYTES: i64 = 4 * MIB;
-const YIELDING_HEADROOM_BYTES: i64 = 2 * MIB;
+const YIELDING_HEADROOM_BYTES: i64 = MIB;
+/// Beyond exhaustion, the value cache gives up this multiple of the excess. A step would empty it.
+const EXHAUSTED_YIELD_FACTOR: i64 = 3;
 
 /// The resident memory of a process.
 #[derive(Clone, Copy, Default)]
@@ -63,7 +65,9 @@ impl MemorySample {
 
     /// Returns the memory that the value cache must give to other uses.
     pub fn count_yielded_cache_bytes(&self) -> u64 {
-        (YIELDING_HEADROOM_BYTES - self.headroom_bytes).max(0) as u64
+        (YIELDING_HEADROOM_BYTES
+            - self.headroom_bytes.min(EXHAUSTED_YIELD_FACTOR.saturating_mul(self.headroom_bytes)))
+        .max(0) as u64
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -74,6 +78,14 @@ impl MemorySample {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn marginal_exhaustion_leaves_most_of_the_cache() {
+        let count_yielded_mib = |headroom_bytes| {
+            MemorySample { used_bytes: 0, headroom_bytes }.count_yielded_cache_bytes() >> 20
+        };
+        assert_eq!([i64::MAX, MIB, -(64 << 10), -2 * MIB].map(count_yielded_mib), [0, 0, 1, 7]);
+    }
 
     #[test]
     fn every_step_precedes_the_limit_and_clients_yield_before_the_cache() {

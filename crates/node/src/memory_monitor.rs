@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use cellswarm_storage::MemoryLevel;
 use cellswarm_types::memory::{
     AWAKE_REPLICA_BYTES, BYTES_PER_REPLICA, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, MemoryState,
     NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES, VALUE_CACHE_BYTES, reduce_ceiling,
@@ -71,16 +72,21 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
         .saturating_sub(NODE_BYTES as u64 + extra_cache_bytes);
     let max_replica_count = Some(MIN_REPLICA_COUNT.max(replica_budget / replica_bytes));
     let publish_state = |displaced_bytes: u64| {
-        let cache_bytes = cache_bytes - displaced_bytes.min(cache_bytes as u64 * 2 / 3) as usize;
+        let cache_bytes = (cache_bytes as u64)
+            .saturating_sub(displaced_bytes)
+            .max(reduce_ceiling(cache_bytes, true) as u64) as usize;
         let state =
             MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
         let is_exhausted = is_memory_exhausted();
         node.run_job(move |event_loop| {
-            event_loop.storage.set_memory_exhaustion(is_exhausted);
+            event_loop.storage.set_memory_level(match (is_exhausted, state.is_under_pressure) {
+                (true, _) => MemoryLevel::Exhausted,
+                (_, true) => MemoryLevel::UnderPressure,
+                _ => MemoryLevel::Normal,
+            });
             event_loop.runtime.access_protocol(|protocol, _| {
                 protocol.set_memory_state(state);
-                protocol
-                    .set_memory_exhaustion(is_exhausted, reduce_ceiling(cache_bytes, is_exhausted));
+                protocol.set_memory_exhaustion(is_exhausted, cache_bytes);
                 protocol.count_stored_cells()
             })
         })
@@ -95,6 +101,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
         let table_bytes = replica_count.map_or(0, |(count, _)| count) * replica_bytes;
         let extra_table_bytes = table_bytes.saturating_sub(packed_bytes).min(spare_bytes);
         let displacing_table_bytes = table_bytes.saturating_sub(packed_bytes) - extra_table_bytes;
+        let displacing_table_bytes = displacing_table_bytes.min(cache_bytes as u64 * 2 / 3);
         let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
         if is_under_memory_pressure() || previous.needs_trim() {
             release_free_pages();
@@ -131,7 +138,10 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
                     "memory pressure changed"
                 );
             }
-            let excess_bytes = sample.count_yielded_cache_bytes().max(displacing_table_bytes);
+            // A larger cache may be far from full, so it yields in proportion to its size.
+            let cache_factor = cache_bytes.div_ceil(VALUE_CACHE_BYTES) as u64;
+            let yielded_bytes = sample.count_yielded_cache_bytes() * cache_factor;
+            let excess_bytes = yielded_bytes.max(displacing_table_bytes);
             if has_exhaustion_changed
                 || has_pressure_changed
                 || excess_bytes.abs_diff(displaced_bytes) >= CACHE_STEP_BYTES

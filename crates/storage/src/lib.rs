@@ -57,6 +57,7 @@ pub use identity::Origin;
 pub use named_files::NamedFiles;
 pub use options::{OpenMode, StoreOptions};
 pub use retired::RetiredStore;
+pub use shared::MemoryLevel;
 pub use statistics::StorageStatistics;
 pub use store::{Recovered, Store};
 pub use sync_policy::{SyncPolicy, WearBudget};

@@ -226,8 +226,8 @@ impl Recovery {
         state.closed_memtable = state.needs_inactive_log().then(|| closed_memtable.into());
         let (directory, options) =
             (directory.clone(), StoreOptions { page_bytes, ..options.clone() });
-        let (state, is_memory_exhausted) = (Mutex::new(state), false.into());
-        let shared = Shared { directory, replica, options, state, is_memory_exhausted };
+        let (state, memory_level) = (Mutex::new(state), Default::default());
+        let shared = Shared { directory, replica, options, state, memory_level };
         (Arc::new(shared), std::mem::take(&mut self.memtables[active_index]))
     }
 }

@@ -1,7 +1,7 @@
 //! The state that the log writer, loads and maintenance share. No lock is held during I/O.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cellswarm_types::{CellId, ReplicaId};
@@ -28,15 +28,21 @@ pub(crate) enum FoldPriority {
     Urgent,
 }
 
-/// With a larger divisor, one large value would fill a memtable.
-const EXHAUSTION_DIVISOR: u64 = 4;
+/// Each level halves the store's buffers. With a further one, one large value would fill a memtable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryLevel {
+    Normal,
+    UnderPressure,
+    Exhausted,
+}
 
 pub(crate) struct Shared {
     pub directory: Directory,
     pub replica: ReplicaId,
     pub options: StoreOptions,
     pub state: Mutex<SharedState>,
-    pub is_memory_exhausted: AtomicBool,
+    /// A [`MemoryLevel`].
+    pub memory_level: AtomicU8,
 }
 
 pub(crate) struct SharedState {
@@ -79,8 +85,7 @@ impl SharedState {
 impl Shared {
     /// Returns the part of a buffer's `limit_bytes` that applies now.
     pub fn reduce_memory_limit(&self, limit_bytes: u64) -> u64 {
-        let is_exhausted = self.is_memory_exhausted.load(Ordering::Relaxed);
-        if is_exhausted { limit_bytes / EXHAUSTION_DIVISOR } else { limit_bytes }
+        limit_bytes >> self.memory_level.load(Ordering::Relaxed)
     }
 
     /// Performs [`CellState::from_operations`], and counts a divergence.

@@ -24,7 +24,7 @@ use cellswarm_types::{
 
 use self::commit::CommitLoop;
 use self::queue::CommandQueue;
-use crate::shared::Shared;
+use crate::shared::{MemoryLevel, Shared};
 use crate::{StorageError, StorageResult, StorageStatistics, Store, WearBudget, lock_mutex};
 
 /// The interval between attempts to use a failed disk.
@@ -205,12 +205,9 @@ impl Driver {
         self.context.queue.push_commands(commands)
     }
 
-    /// While `is_exhausted`, checkpoints start earlier, and fewer chunks stay in memory.
-    pub fn set_memory_exhaustion(&self, is_exhausted: bool) {
-        self.context
-            .shared
-            .is_memory_exhausted
-            .store(is_exhausted, std::sync::atomic::Ordering::Relaxed);
+    /// Above the normal `level`, checkpoints start earlier, and fewer chunks stay in memory.
+    pub fn set_memory_level(&self, level: MemoryLevel) {
+        self.context.shared.memory_level.store(level as u8, std::sync::atomic::Ordering::Relaxed);
     }
 
     pub fn get_statistics(&self) -> StorageStatistics {
