@@ -22,7 +22,7 @@ use crate::background_budget::BackgroundBudget;
 use crate::batching::Batching;
 use crate::delivery::DeliveryRegistry;
 use crate::engine_health::EngineHealth;
-use crate::health::CommitTimes;
+use crate::health::{CommitTimes, LatePeers};
 use crate::host_balancer::HostBalancer;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
@@ -93,6 +93,7 @@ pub(crate) struct NodeState {
     pub background_budget: BackgroundBudget,
     pub balancer: HostBalancer,
     pub commit_times: CommitTimes,
+    pub late_peers: LatePeers,
     pub engine_health: EngineHealth,
     pub transition_log: RateBucket,
     /// Paces the first writes of new cells during a backlog of transfers.
@@ -285,7 +286,10 @@ impl Context<'_> {
     }
 
     pub fn get_status(&self, peer: ReplicaId) -> PeerStatus {
-        self.environment.get_peer_status(peer)
+        match self.environment.get_peer_status(peer) {
+            PeerStatus::Stable | PeerStatus::Starting if self.node.late_peers.contains_peer(self.now, peer) => PeerStatus::Degraded,
+            status => status,
+        }
     }
 
     pub fn is_alive(&self, peer: ReplicaId) -> bool {

@@ -116,6 +116,11 @@ pub trait Environment: Engine {
     /// Also answers for the local replica.
     fn get_peer_status(&self, peer: ReplicaId) -> PeerStatus;
 
+    /// True if `peer` has declared itself degraded, even if gossip has since reported it as down.
+    fn has_degradation(&self, peer: ReplicaId) -> bool {
+        self.get_peer_status(peer) == PeerStatus::Degraded
+    }
+
     /// Returns the gossiped [`Settings::boot_count`] of `peer`, or 0.
     fn get_boot_count(&self, peer: ReplicaId) -> u64;
 

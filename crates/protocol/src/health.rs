@@ -8,7 +8,8 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{PeerStatus, ReplicaId, Timestamp};
+use cellswarm_types::flow_control::{MAX_PING_ROUND_TRIP, PEER_OBSERVATION_LIFETIME};
+use cellswarm_types::{ReplicaId, Timestamp, ValueStatus};
 
 use crate::context::Context;
 
@@ -35,9 +36,28 @@ impl CommitTimes {
     }
 }
 
+/// The peers whose latest pong took over [`MAX_PING_ROUND_TRIP`]. They count as degraded, because their
+/// own verdict spreads as slowly as their answers.
+#[derive(Default)]
+pub(crate) struct LatePeers(Vec<(ReplicaId, Timestamp)>);
+
+impl LatePeers {
+    pub fn record_pong(&mut self, now: Timestamp, peer: ReplicaId, ping_sent_at: Timestamp) {
+        self.0.retain(|&(other, end_time)| other != peer && now < end_time);
+        if now - ping_sent_at > MAX_PING_ROUND_TRIP {
+            self.0.push((peer, now + PEER_OBSERVATION_LIFETIME));
+        }
+    }
+
+    /// False for all peers if several are late, because a link or this node is then the likely cause.
+    pub fn contains_peer(&self, now: Timestamp, peer: ReplicaId) -> bool {
+        matches!(self.0[..], [(other, end_time)] if other == peer && now < end_time)
+    }
+}
+
 impl Context<'_> {
     pub fn is_degraded(&self, peer: ReplicaId) -> bool {
-        self.get_status(peer) == PeerStatus::Degraded
+        self.environment.has_degradation(peer) || self.node.late_peers.contains_peer(self.now, peer)
     }
 
     /// True if `successor` may take a cell from `host`, although that still claims it.
@@ -51,6 +71,13 @@ impl Context<'_> {
             && !self.is_overloaded()
             && !self.node.memory.is_under_pressure
             && !self.node.balancer.is_dedicated()
+    }
+
+    /// Like [`Self::can_relieve`], for a cell that no request waits for. Unless it has timers or
+    /// sends, it waits until this node has spare capacity, so that the takeovers delay no other cell.
+    pub fn can_relieve_unused_cell(&self, host: ReplicaId, status: &ValueStatus) -> bool {
+        self.can_relieve(host)
+            && !(status.is_idle() && self.node.scheduler.load.was_recently_congested(self.now))
     }
 
     /// Returns the duration of the quickest recent commit, which timeouts follow if all disks are

@@ -41,7 +41,7 @@ const CAPACITY_LIFETIME: Duration = Duration::from_secs(300);
 const LOW_TRAFFIC_DURATION: Duration = Duration::from_secs(5);
 /// An idle node still gets this many register messages, such as the invitations that it declines.
 const MAX_IDLE_RATE: MessageRate = 20;
-/// The share of the hosted rate to hand over in the first pass. It grows by half with each pass.
+/// The share of the hosted rate to hand over in the first pass. It grows by half with each congested pass.
 const INITIAL_HANDOVER_PERCENT: MessageRate = 3;
 /// The same for a node whose peers are known to be faster.
 const SLOWER_HANDOVER_PERCENT: MessageRate = 10;
@@ -76,6 +76,8 @@ pub(crate) struct HostBalancer {
     congested_since: Option<Timestamp>,
     /// True if the node has been slower than its peers during this congestion.
     is_slower: bool,
+    /// False if `congested_since` is set only because the node is slower.
+    is_congested: bool,
     /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
     handover_rate: MessageRate,
     capacity: Option<Capacity>,
@@ -97,6 +99,7 @@ impl HostBalancer {
 
     /// A node that `is_slower` than its peers counts as congested, so that it sheds cells before it is.
     pub fn record_congestion(&mut self, now: Timestamp, is_congested: bool, is_slower: bool) {
+        self.is_congested = is_congested;
         self.is_slower = is_slower || (self.is_slower && is_congested);
         self.congested_since =
             (is_congested || is_slower).then(|| self.congested_since.unwrap_or(now));
@@ -236,8 +239,9 @@ impl HostBalancer {
             let percent =
                 if self.is_slower { SLOWER_HANDOVER_PERCENT } else { INITIAL_HANDOVER_PERCENT };
             let min_rate = max_rate.saturating_mul(percent) / 100;
+            let grown_rate = self.handover_rate.saturating_mul(3) / 2;
             self.handover_rate =
-                (self.handover_rate.saturating_mul(3) / 2).clamp(min_rate, max_rate);
+                if self.is_congested { grown_rate.clamp(min_rate, max_rate) } else { min_rate };
             // A slower node is still near saturation, so the rate that it now hands over does not count.
             let excess_rate = if self.is_slower { self.handover_rate } else { 0 };
             self.capacity = Some(Capacity {

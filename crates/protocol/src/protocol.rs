@@ -441,12 +441,9 @@ impl Components {
                 },
             ),
             Message::Pong { ping_sent_at_us, can_vote, is_full } => {
-                context.node.peers.record_pong(
-                    from,
-                    can_vote,
-                    Timestamp(ping_sent_at_us),
-                    context.now,
-                );
+                let sent_at = Timestamp(ping_sent_at_us);
+                context.node.late_peers.record_pong(context.now, from, sent_at);
+                context.node.peers.record_pong(from, can_vote, sent_at, context.now);
                 context.node.peers.record_capacity(from, is_full);
             }
             Message::Locate { cell } => {

@@ -261,6 +261,11 @@ impl<E: Engine> Environment for Context<E> {
         self.membership.get_peer_status(peer)
     }
 
+    fn has_degradation(&self, peer: ReplicaId) -> bool {
+        let member = self.membership.get_member(peer);
+        member.is_some_and(|member| matches!(member.mode, Mode::Degraded { .. }))
+    }
+
     fn get_boot_count(&self, peer: ReplicaId) -> u64 {
         self.membership.get_member(peer).map_or(0, |member| member.incarnation.boot_count)
     }

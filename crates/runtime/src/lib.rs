@@ -27,6 +27,7 @@ pub use clock::{
 };
 pub use conversion::{ConvertedPeerSearch, StoredSwarm};
 pub use disk::DiskHealth;
+pub use health::CpuTimes;
 pub use event::{Event, Statistics, StopReason};
 pub use runtime::Runtime;
 pub use startup::{Settings, StateFile, StoredState, open_store};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cellswarm_types::{DegradationCause, ReplicaId};
 
 use super::Membership;
-use crate::{Member, Mode};
+use crate::{Liveness, Member, Mode};
 
 /// The replicas of at most one in this many members are replaced because of a degradation.
 const MEMBERS_PER_REPLACEMENT: usize = 20;
@@ -29,6 +29,13 @@ impl Membership {
     /// Counts the live members that are degraded.
     pub fn count_degraded(&self) -> usize {
         self.list_members().filter_map(Member::get_degradation).count()
+    }
+
+    /// True if fewer than half of the live members would be degraded with the local node. The peers
+    /// that only this node has lost count as live, because its degradation may be the cause.
+    pub fn has_room_for_degradation(&self) -> bool {
+        let is_live = |member: &&Member| member.is_alive() || member.liveness == Liveness::Unconfirmed;
+        2 * (self.count_degraded() + 1) < self.list_members().filter(is_live).count()
     }
 
     /// Returns the percentage of its cells that `replica` may have back since its last degradation.

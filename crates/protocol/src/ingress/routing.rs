@@ -129,12 +129,8 @@ impl Ingress {
         };
         // A member that answers after a heal is still the likely host, before gossip reports it.
         let destination = members.into_iter().filter(is_usable).min_by_key(|&member| {
-            let status = context.get_status(member);
-            (
-                context.is_suspected(member),
-                status == PeerStatus::Degraded,
-                status == PeerStatus::Draining,
-            )
+            let is_draining = context.get_status(member) == PeerStatus::Draining;
+            (context.is_suspected(member), context.is_degraded(member), is_draining)
         });
         (destination, is_host_silent)
     }
@@ -198,11 +194,9 @@ impl Ingress {
             send_copy(context, pending, counter, destination, uses_proxy);
         }
         let is_probing = context.node.peers.is_awaiting_answer(destination, now);
-        let wake_at = if is_probing {
-            pending.resend_at.min(now + PROBE_INTERVAL)
-        } else {
-            pending.resend_at
-        };
+        // A long timeout is that of a slow destination, which may turn out to be degraded.
+        let check_delay = if is_probing { PROBE_INTERVAL } else { MAX_CHECK_INTERVAL };
+        let wake_at = pending.resend_at.min(now + check_delay);
         self.schedule_wake(counter, wake_at);
     }
 
@@ -217,6 +211,12 @@ impl Ingress {
         if self.awaits_predecessor(counter) {
             return self.schedule_wake(counter, now + MAX_RETRANSMISSION_TIMEOUT);
         }
+        let Some(pending) = self.pending.get(&counter) else { return };
+        // Leaving a degraded node adds no load to it, so no pause or budget applies.
+        let has_new_destination = pending.destination.is_some_and(|peer| {
+            context.is_degraded(peer)
+                && self.choose_destination(context, replicas, pending).0 != Some(peer)
+        });
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         // Its predecessors may have kept it from checking its destination.
         if !std::mem::replace(&mut pending.was_retried, true) {
@@ -224,6 +224,7 @@ impl Ingress {
         }
         if pending.is_slow(now)
             && !pending.destination.is_some_and(|peer| context.is_unreachable(peer))
+            && !has_new_destination
         {
             let peers = &context.node.peers;
             if let Some(time) =

@@ -185,7 +185,8 @@ impl Replica {
                 let is_movable = rate <= MAX_HANDOVER_RATE
                     && !host.fan_in.is_hot(context.now)
                     && self.queue.len() <= MAX_HANDOVER_QUEUE_LENGTH;
-                if is_movable {
+                // The hand-over of an unused cell would only add to the node's work.
+                if is_movable && message_count > 0 {
                     context.node.balancer.record_movable_cell(self.record.cell, rate);
                 } else if rate > MAX_HANDOVER_RATE {
                     context.node.balancer.record_hot_cell(self.record.cell, rate);
@@ -341,7 +342,7 @@ impl Replica {
         matches!(self.role, Role::Follower)
             && promised != Ballot::ZERO
             && !self.record.header().is_dormant()
-            && (context.is_down(promised.proposer) || context.can_relieve(promised.proposer))
+            && (context.is_down(promised.proposer) || context.can_relieve_unused_cell(promised.proposer, &self.record.header().status))
             && self.can_propose(context)
             && live_members.count() >= config.quorum_size()
     }

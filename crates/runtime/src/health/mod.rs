@@ -6,8 +6,8 @@
 //!
 //! # Invariant
 //!
-//! A verdict needs the reports of peers that are faster. So if all boards are slow, or the network
-//! is full, none is degraded.
+//! A verdict needs the reports of peers that are faster, unless the node is too slow to read them. So
+//! if all boards are slow, or the network is full, none is degraded.
 
 mod history;
 mod prober;
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_membership::Membership;
-use cellswarm_transport::MAX_UNFRAGMENTED_BYTES;
+use cellswarm_transport::{MAX_UNFRAGMENTED_BYTES, Statistics};
 use cellswarm_types::DegradationCause::{PacketLoss, Pauses, SlowCpu, SlowDisk, SlowLink};
 use cellswarm_types::{DegradationCause, ReplicaId, Timestamp};
 use history::{DelayHistory, SLOT_DURATION};
@@ -30,33 +30,40 @@ use verdict::Verdict;
 
 /// A degraded board's delay exceeds this multiple of its peers' median.
 const PEER_DELAY_FACTOR: u32 = 3;
-/// A node whose wait for its CPU exceeds this floor, and this multiple of its peers', is *slower*.
-/// The event loop's own pauses add up to 8 ms.
-const SLOWER_CPU_FLOOR: Duration = Duration::from_millis(12);
-const SLOWER_CPU_FACTOR: f32 = 2.0;
+/// A node is *slower* once its event loop has exceeded this utilization for [`SLOWER_DURATION`], and
+/// also that of its peers by the margin.
+const SLOWER_UTILIZATION: f32 = 0.7;
+const SLOWER_UTILIZATION_MARGIN: f32 = 0.15;
+const SLOWER_DURATION: Duration = Duration::from_millis(1500);
+/// A stopped process does not wait for the CPU, so above this utilization a pause is the node's own work.
+const MAX_PAUSED_UTILIZATION: f32 = 0.8;
 /// A wait of this length, after a much shorter batch, is a pause and not a queue.
 const MIN_PAUSE: Duration = Duration::from_millis(150);
 /// What a lost probe adds to the mean: about the cost of two retransmissions.
 const LOSS_DELAY: Duration = Duration::from_millis(400);
-/// A round trip or a sync, as the node measures it, includes this many waits for its own CPU.
+/// A round trip or a sync, as the node measures it, includes up to this many waits for its own CPU.
 const CPU_WAITS_PER_EXCHANGE: u32 = 3;
-/// A link that delivers this many bytes per second is full and not slow: half of a board's.
+/// A link that carries this many bytes per second in one direction is full and not slow: half of a board's.
 const BUSY_LINK_RATE: f32 = 625_000.0;
-/// The losses of a full link stay in the history for about this long.
-const FULL_LINK_MEMORY: Duration = Duration::from_secs(1);
+/// With this round trip and this multiple of its peers' traffic, a link's losses are the overflow of its queue.
+const MIN_OVERFLOW_ROUND_TRIP: Duration = Duration::from_millis(20);
+const OVERFLOW_TRAFFIC_FACTOR: f32 = 1.5;
 /// A late node that gets this share of the usual CPU time is busy and not slow.
 const MIN_BUSY_CPU_USE_FACTOR: f32 = 0.8;
 /// With this multiple of the usual CPU time, a node's pauses are bursts of its own work.
 const BURST_CPU_USE_FACTOR: f32 = 2.0;
+/// Stands for the peers' delay while their reports wait among the inputs of a node that is far behind.
+const UNREPORTED_CPU_DELAY: Duration = Duration::from_millis(250);
 const USUAL_CPU_USE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 const RATE_TIME_CONSTANT: Duration = Duration::from_millis(750);
 const MIN_REPORT_COUNT: usize = 2;
 const MAX_REPORT_COUNT: usize = 5;
-const REPORT_REFRESH_AGE: Duration = Duration::from_secs(1);
+const REPORT_REFRESH_AGE: Duration = Duration::from_millis(750);
 const REPORT_LIFETIME: Duration = Duration::from_secs(4);
 /// An idle disk gets a write this often while it seems slow, and otherwise when a peer asks.
 const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const SLOW_DISK_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_QUEUED_MESSAGES: usize = 64;
 const PROBE_PADDING: &[u8] = &[0; MAX_UNFRAGMENTED_BYTES - 64];
 
 /// Returns the mean delay up to which a board is on time, however fast its peers are.
@@ -90,6 +97,8 @@ pub(crate) enum HealthMessage {
     },
     ProbeAnswer {
         sent_at_us: u64,
+        /// From the probe's arrival at the peer's socket until this answer left.
+        held_us: u32,
         report: Report,
         padding: Bytes,
     },
@@ -106,6 +115,18 @@ pub(crate) struct Report {
     delays_ms: [Option<u16>; DegradationCause::ALL.len()],
     /// In cores.
     cpu_use: f32,
+    utilization: f32,
+    /// In bytes per second.
+    traffic_rate: f32,
+}
+
+/// Totals since any fixed instant.
+#[derive(Clone, Copy, Default)]
+pub struct CpuTimes {
+    /// The CPU time of the process and its children.
+    pub used: Duration,
+    /// The time in which the event loop's thread has run or has waited for a CPU.
+    pub runnable: Duration,
 }
 
 /// The smoothed growth of a counter, per second.
@@ -142,8 +163,8 @@ pub(crate) struct BatchSample {
 }
 
 pub(crate) struct HealthMonitor {
-    /// The messages that the runtime must send.
-    pub messages: Vec<(ReplicaId, HealthMessage)>,
+    /// The messages to send, each with the time at which it became due.
+    messages: Vec<(Timestamp, ReplicaId, HealthMessage)>,
     /// True if the runtime must write to the disk, so that its delay is known.
     pub needs_disk_probe: bool,
     histories: [DelayHistory; DegradationCause::ALL.len()],
@@ -154,13 +175,19 @@ pub(crate) struct HealthMonitor {
     cpu_use: RateMeter,
     /// The mean of `cpu_use` while the node was on time.
     usual_cpu_use: f32,
+    /// The share of the time in which the event loop is runnable.
+    utilization: RateMeter,
+    /// Since when that has exceeded [`SLOWER_UTILIZATION`].
+    busy_since: Option<Timestamp>,
     received_bytes: RateMeter,
+    sent_bytes: RateMeter,
     /// True if the link is late, and those of the peers are too.
     is_network_slow: bool,
-    full_link_end: Timestamp,
     batch_time: Timestamp,
     /// The longest in this batch.
     datagram_wait: Duration,
+    /// Of the datagram that is being handled.
+    arrived_at: Timestamp,
     last_busy_duration: Duration,
     disk_idle_duration: Duration,
     slot_end_time: Timestamp,
@@ -179,11 +206,14 @@ impl HealthMonitor {
             reports: Vec::new(),
             cpu_use: RateMeter::default(),
             usual_cpu_use: 0.0,
+            utilization: RateMeter::default(),
+            busy_since: None,
             received_bytes: RateMeter::default(),
+            sent_bytes: RateMeter::default(),
             is_network_slow: false,
-            full_link_end: Timestamp::default(),
             batch_time: now,
             datagram_wait: Duration::ZERO,
+            arrived_at: now,
             last_busy_duration: Duration::ZERO,
             disk_idle_duration: Duration::ZERO,
             slot_end_time: now + SLOT_DURATION,
@@ -196,18 +226,17 @@ impl HealthMonitor {
         self.prober.start_series(now);
     }
 
-    /// Reports that several paths have a queue, whose overflow would explain lost probes.
-    pub fn report_full_link(&mut self, now: Timestamp) {
-        self.full_link_end = now + FULL_LINK_MEMORY;
+    pub fn record_cpu_times(&mut self, now: Timestamp, times: CpuTimes) {
+        self.cpu_use.record_total(now, times.used.as_secs_f64());
+        self.utilization.record_total(now, times.runnable.as_secs_f64());
+        self.busy_since =
+            (self.utilization.rate > SLOWER_UTILIZATION).then(|| self.busy_since.unwrap_or(now));
     }
 
-    pub fn record_cpu_time(&mut self, now: Timestamp, total: Duration) {
-        self.cpu_use.record_total(now, total.as_secs_f64());
-    }
-
-    /// Reports how long a datagram of this batch has waited in the socket.
-    pub fn record_datagram(&mut self, wait: Duration) {
-        self.datagram_wait = self.datagram_wait.max(wait);
+    /// Reports when the socket received the datagram whose messages follow.
+    pub fn record_datagram(&mut self, now: Timestamp, arrived_at: Timestamp) {
+        self.datagram_wait = self.datagram_wait.max(now - arrived_at);
+        self.arrived_at = arrived_at;
     }
 
     /// Weights the delays by time, so that they are those of an input at a random instant.
@@ -230,21 +259,23 @@ impl HealthMonitor {
         match message {
             HealthMessage::Probe { sent_at_us, padding } => {
                 let report = self.create_report();
-                self.messages
-                    .push((peer, HealthMessage::ProbeAnswer { sent_at_us, report, padding }));
+                let answer = HealthMessage::ProbeAnswer { sent_at_us, held_us: 0, report, padding };
+                self.queue_message(self.arrived_at, peer, answer);
             }
-            HealthMessage::ProbeAnswer { sent_at_us, report, .. } => {
+            HealthMessage::ProbeAnswer { sent_at_us, held_us, report, .. } => {
                 self.record_report(now, peer, report);
                 let sent_at = Timestamp(sent_at_us);
-                let is_quick = now - sent_at < get_delay_floor(SlowLink) + self.get_cpu_share();
-                self.get_history_mut(SlowLink).record_sample(LOSS_DELAY.min(now - sent_at), 1.0);
+                let round_trip = (self.arrived_at - sent_at)
+                    .saturating_sub(Duration::from_micros(held_us.into()));
+                self.get_history_mut(SlowLink).record_sample(LOSS_DELAY.min(round_trip), 1.0);
+                let is_quick = round_trip < get_delay_floor(SlowLink) + self.get_cpu_share();
                 if self.prober.handle_answer(now, peer, sent_at, is_quick) {
                     self.get_history_mut(PacketLoss).record_sample(Duration::ZERO, 1.0);
                 }
             }
             HealthMessage::Query { needs_disk_delay } => {
                 self.needs_disk_probe |= needs_disk_delay && self.is_disk_idle();
-                self.messages.push((peer, HealthMessage::Report(self.create_report())));
+                self.queue_message(now, peer, HealthMessage::Report(self.create_report()));
             }
             HealthMessage::Report(report) => self.record_report(now, peer, report),
         }
@@ -253,11 +284,34 @@ impl HealthMonitor {
     /// Sends the probe that is due, and returns the time of the next.
     pub fn advance_probes(&mut self, now: Timestamp, membership: &Membership) -> Option<Timestamp> {
         let probe = self.prober.poll_probe(now, self.is_network_slow, membership, &mut self.rng);
-        self.messages.extend(probe.map(|probe| {
+        if let Some(probe) = probe {
             let padding = if probe.is_large { PROBE_PADDING.into() } else { Bytes::new() };
-            (probe.peer, HealthMessage::Probe { sent_at_us: now.0, padding })
-        }));
+            self.queue_message(now, probe.peer, HealthMessage::Probe { sent_at_us: 0, padding });
+        }
         self.prober.get_next_time()
+    }
+
+    /// Returns the next message, which leaves at `now`. A probe and its answer get their times only
+    /// here, so that their round trip includes no wait for either node's CPU or send buffer.
+    pub fn poll_message(&mut self, now: Timestamp) -> Option<(ReplicaId, HealthMessage)> {
+        let (due_at, peer, mut message) = self.messages.pop()?;
+        match &mut message {
+            HealthMessage::Probe { sent_at_us, .. } => {
+                *sent_at_us = now.0;
+                self.prober.record_probe(now);
+            }
+            HealthMessage::ProbeAnswer { held_us, .. } => {
+                *held_us = u32::try_from((now - due_at).as_micros()).unwrap_or(u32::MAX);
+            }
+            HealthMessage::Query { .. } | HealthMessage::Report(_) => {}
+        }
+        Some((peer, message))
+    }
+
+    fn queue_message(&mut self, due_at: Timestamp, peer: ReplicaId, message: HealthMessage) {
+        if self.messages.len() < MAX_QUEUED_MESSAGES {
+            self.messages.push((due_at, peer, message));
+        }
     }
 
     /// The protocol's ticks are more frequent, so the verdict needs no timer of its own.
@@ -265,12 +319,12 @@ impl HealthMonitor {
         self.slot_end_time <= now
     }
 
-    /// `received_bytes` counts from the start of the node.
-    pub fn update_verdict(&mut self, now: Timestamp, received_bytes: u64, membership: &Membership) {
+    pub fn update_verdict(&mut self, now: Timestamp, traffic: &Statistics, membership: &Membership) {
         let slot_count = 1 + (now - self.slot_end_time).div_duration_f32(SLOT_DURATION) as u32;
         self.slot_end_time = self.slot_end_time + SLOT_DURATION * slot_count;
+        self.sent_bytes.record_total(now, traffic.sent_bytes as f64);
         // While nothing arrives, losses wait. An outage thus fills one slot, and is left to failure detection.
-        if self.received_bytes.record_total(now, received_bytes as f64) {
+        if self.received_bytes.record_total(now, traffic.received_bytes as f64) {
             let lost_count = self.prober.take_lost_count();
             self.get_history_mut(PacketLoss).record_sample(LOSS_DELAY, lost_count.into());
         }
@@ -302,11 +356,10 @@ impl HealthMonitor {
 
     /// True if the node should host fewer cells, whether it is slow or has more work than its peers.
     pub fn is_slower_than_peers(&self) -> bool {
-        let delay = self.get_history(SlowCpu).compute_lowest_mean(2);
-        delay > SLOWER_CPU_FLOOR
+        self.busy_since.is_some_and(|time| self.batch_time - time >= SLOWER_DURATION)
             && self
-                .compute_peer_delay(SlowCpu)
-                .is_some_and(|peer_delay| delay > peer_delay.mul_f32(SLOWER_CPU_FACTOR))
+                .compute_peer_median(|report| Some(report.utilization))
+                .is_some_and(|median| self.utilization.rate > median + SLOWER_UTILIZATION_MARGIN)
     }
 
     pub fn get_cause(&self) -> Option<DegradationCause> {
@@ -330,7 +383,7 @@ impl HealthMonitor {
         &mut self.histories[cause as usize]
     }
 
-    /// Returns the part of a measured round trip or sync that is a wait for the node's CPU.
+    /// Returns the part of a measured round trip or sync that may be a wait for the node's CPU.
     fn get_cpu_share(&self) -> Duration {
         let waits = [Pauses, SlowCpu].map(|cause| self.get_history(cause).compute_mean());
         waits.into_iter().sum::<Duration>() * CPU_WAITS_PER_EXCHANGE
@@ -345,6 +398,12 @@ impl HealthMonitor {
 
     fn exceeds_floor(&self, cause: DegradationCause, period_count: usize) -> bool {
         let delay = self.get_history(cause).compute_lowest_mean(period_count);
+        self.subtract_cpu_share(cause, delay) > self.get_floor(cause)
+    }
+
+    /// True from shortly before the delay can have lasted long enough for a verdict.
+    fn is_suspected(&self, cause: DegradationCause) -> bool {
+        let delay = self.get_history(cause).compute_emerging_delay();
         self.subtract_cpu_share(cause, delay) > self.get_floor(cause)
     }
 
@@ -369,20 +428,25 @@ impl HealthMonitor {
 
     /// Applies the rule.
     fn is_degraded_by(&mut self, cause: DegradationCause, membership: &Membership) -> bool {
-        if !self.exceeds_floor(cause, 2) {
+        if !self.is_suspected(cause) {
             return false;
         }
-        let Some(peer_delay) = self.compute_peer_delay(cause) else { return false };
+        let default_delay = (cause == SlowCpu).then_some(UNREPORTED_CPU_DELAY);
+        let Some(peer_delay) = self.compute_peer_delay(cause).or(default_delay) else {
+            return false;
+        };
         let max_delay = peer_delay * PEER_DELAY_FACTOR;
         let history = self.get_history(cause);
-        let delay = self.subtract_cpu_share(cause, history.compute_sustained_delay());
+        // A bad link makes most calls late, so it gets less time than a CPU or a disk.
+        let is_link = matches!(cause, SlowLink | PacketLoss);
+        let delay =
+            if is_link { history.compute_early_delay() } else { history.compute_sustained_delay() };
+        let delay = self.subtract_cpu_share(cause, delay);
         tracing::debug!(?cause, ?delay, ?peer_delay, cpu_use = self.cpu_use.rate, "late");
-        self.is_network_slow |=
-            matches!(cause, SlowLink | PacketLoss) && history.compute_mean() <= max_delay;
+        self.is_network_slow |= is_link && history.compute_mean() <= max_delay;
         delay > max_delay.max(self.get_floor(cause))
             && !self.is_explained_by_load(cause)
-            && (self.get_cause().is_some()
-                || 2 * (membership.count_degraded() + 1) <= membership.list_live_peers().len())
+            && (self.get_cause().is_some() || membership.has_room_for_degradation())
     }
 
     /// True if the delay is that of a queue in front of a resource that works at its usual speed.
@@ -390,24 +454,34 @@ impl HealthMonitor {
         let peer_use = self.compute_peer_median(|report| Some(report.cpu_use));
         let usual_use = self.usual_cpu_use.max(peer_use.unwrap_or_default());
         match cause {
-            Pauses => self.cpu_use.rate > usual_use * BURST_CPU_USE_FACTOR,
+            Pauses => self.cpu_use.rate > usual_use * BURST_CPU_USE_FACTOR || self.utilization.rate > MAX_PAUSED_UTILIZATION,
             SlowCpu => self.cpu_use.rate >= usual_use * MIN_BUSY_CPU_USE_FACTOR,
-            PacketLoss if self.batch_time < self.full_link_end && self.get_cause().is_none() => {
-                true
-            }
-            SlowLink | PacketLoss => self.received_bytes.rate > BUSY_LINK_RATE,
+            PacketLoss if self.is_link_overflowing() && self.get_cause().is_none() => true,
+            SlowLink | PacketLoss => self.get_traffic_rate() > BUSY_LINK_RATE,
             // One sync covers all records that wait, so its duration includes no queue.
             SlowDisk => false,
         }
     }
 
-    /// Asks random peers for their reports, one period before a verdict can need them.
+    /// Returns the bytes per second in the busier direction of the link.
+    fn get_traffic_rate(&self) -> f32 {
+        self.received_bytes.rate.max(self.sent_bytes.rate)
+    }
+
+    fn is_link_overflowing(&self) -> bool {
+        self.get_history(SlowLink).compute_mean() >= MIN_OVERFLOW_ROUND_TRIP
+            && self
+                .compute_peer_median(|report| Some(report.traffic_rate))
+                .is_some_and(|median| self.get_traffic_rate() > median * OVERFLOW_TRAFFIC_FACTOR)
+    }
+
+    /// Asks random peers for their reports, before a verdict can need them.
     fn query_peers(&mut self, now: Timestamp, membership: &Membership) {
-        let is_late = DegradationCause::ALL.into_iter().any(|cause| self.exceeds_floor(cause, 2));
-        if !is_late && self.get_history(SlowCpu).compute_lowest_mean(2) <= SLOWER_CPU_FLOOR {
+        let is_late = DegradationCause::ALL.into_iter().any(|cause| self.is_suspected(cause));
+        if !is_late && self.busy_since.is_none() {
             return;
         }
-        let needs_disk_delay = self.exceeds_floor(SlowDisk, 2);
+        let needs_disk_delay = self.is_suspected(SlowDisk);
         let is_urgent = is_late && self.get_cause().is_none();
         let max_age = if is_urgent { REPORT_REFRESH_AGE } else { REPORT_LIFETIME / 2 };
         let usable = self.reports.iter().filter(|(time, _, report)| {
@@ -416,9 +490,9 @@ impl HealthMonitor {
         });
         let peers = membership.list_live_peers();
         if usable.count() < peers.len().min(MAX_REPORT_COUNT - 1) {
-            let sample = peers.sample(&mut self.rng, MAX_REPORT_COUNT);
-            self.messages
-                .extend(sample.map(|&peer| (peer, HealthMessage::Query { needs_disk_delay })));
+            for &peer in peers.sample(&mut self.rng, MAX_REPORT_COUNT) {
+                self.queue_message(now, peer, HealthMessage::Query { needs_disk_delay });
+            }
         }
     }
 
@@ -452,6 +526,6 @@ impl HealthMonitor {
             let is_known = cause != SlowDisk || !self.is_disk_idle();
             is_known.then(|| u16::try_from(delay_ms).unwrap_or(u16::MAX))
         });
-        Report { delays_ms, cpu_use: self.cpu_use.rate }
+        Report { delays_ms, cpu_use: self.cpu_use.rate, utilization: self.utilization.rate, traffic_rate: self.get_traffic_rate() }
     }
 }

@@ -22,7 +22,7 @@ const REPEATED_ANSWER_COUNT: u8 = 12;
 const SERIES_PAUSE: Duration = Duration::from_millis(750);
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 /// The probes of one slot.
-const MAX_LOST_COUNT: u8 = 5;
+const MAX_LOST_COUNT: i8 = 5;
 
 #[derive(Default)]
 pub(super) struct LinkProber {
@@ -35,8 +35,8 @@ pub(super) struct LinkProber {
     best_peer: Option<ReplicaId>,
     /// The probes since that answer.
     unanswered_count: u32,
-    /// The probes that have timed out since the last `take_lost_count`.
-    lost_count: u8,
+    /// The probes that have timed out since the last `take_lost_count`, less the withdrawn ones.
+    lost_count: i8,
     /// The time of the last answer, or of the start of the series.
     answered_at: Timestamp,
 }
@@ -89,13 +89,18 @@ impl LinkProber {
             self.missing_answer_count = 0;
             return None;
         };
-        self.pending_times.push_back(now);
         self.was_last_large = self.unanswered_count == 0 && !self.was_last_large;
         self.unanswered_count = self.unanswered_count.wrapping_add(1);
         Some(Probe { peer, is_large: self.was_last_large })
     }
 
-    /// Returns true if the probe that left at `sent_at` had not timed out.
+    /// Starts the timeout of a probe that leaves at `now`.
+    pub fn record_probe(&mut self, now: Timestamp) {
+        self.pending_times.push_back(now);
+    }
+
+    /// Returns true if the probe that left at `sent_at` does not count as lost. One that `is_quick`
+    /// has timed out only because a node was busy, so its loss is withdrawn.
     pub fn handle_answer(
         &mut self,
         now: Timestamp,
@@ -114,11 +119,17 @@ impl LinkProber {
             self.continue_series(now);
         }
         let index = self.pending_times.iter().position(|&time| time == sent_at);
-        index.and_then(|index| self.pending_times.remove(index)).is_some()
+        let was_pending = index.and_then(|index| self.pending_times.remove(index)).is_some();
+        if is_quick && !was_pending {
+            self.lost_count = (self.lost_count - 1).max(-MAX_LOST_COUNT);
+        }
+        was_pending || is_quick
     }
 
     pub fn take_lost_count(&mut self) -> u8 {
-        std::mem::take(&mut self.lost_count)
+        let lost_count = self.lost_count.max(0);
+        self.lost_count -= lost_count;
+        lost_count.cast_unsigned()
     }
 
     /// Tries in turn the best peer, any peer, and one in the same rack, which needs no uplink.

@@ -1,21 +1,17 @@
 //! Connects the health monitor to the transport, the disk and gossip.
 
-use std::time::Duration;
-
-use cellswarm_types::flow_control::MIN_DELAYED_PATHS;
 use cellswarm_types::{Engine, Priority, Timestamp};
 
 use super::Runtime;
 use crate::StateFile;
 use crate::context::Context;
-use crate::health::BatchSample;
+use crate::health::{BatchSample, CpuTimes};
 use crate::message::RuntimeMessage;
 
 impl<E: Engine> Runtime<E> {
-    /// Reports the CPU time of the process and its children since any fixed instant. Call it about
-    /// twice a second.
-    pub fn record_cpu_time(&mut self, total: Duration) {
-        self.context.health.record_cpu_time(self.context.local.now, total);
+    /// Call it about twice a second.
+    pub fn record_cpu_times(&mut self, times: CpuTimes) {
+        self.context.health.record_cpu_times(self.context.local.now, times);
     }
 
     /// Returns the time of the next probe.
@@ -36,10 +32,7 @@ impl<E: Engine> Runtime<E> {
         }
         if health.is_verdict_due(now) {
             let previous_cause = health.get_cause();
-            if transport.list_delayed_paths(now).len() >= MIN_DELAYED_PATHS {
-                health.report_full_link(now);
-            }
-            health.update_verdict(now, transport.get_statistics().received_bytes, membership);
+            health.update_verdict(now, &transport.get_statistics(), membership);
             membership.set_degradation(health.get_cause(), health.get_late_duration());
             match health.get_cause() {
                 cause if cause == previous_cause => {}
@@ -55,10 +48,14 @@ impl<E: Engine> Runtime<E> {
         if std::mem::take(&mut health.needs_disk_probe) && self.protocol.is_some() {
             self.files.schedule_write(StateFile::Observations, now);
         }
-        for (peer, message) in std::mem::take(&mut self.context.health.messages) {
+        next_time
+    }
+
+    /// Passes the monitor's messages to the transport, which sends them at `sent_at`.
+    pub(super) fn send_health_messages(&mut self, sent_at: Timestamp) {
+        while let Some((peer, message)) = self.context.health.poll_message(sent_at) {
             let message = RuntimeMessage::Health(message).encode();
             self.context.send_to_peer(peer, Priority::Probe, 0, &message);
         }
-        next_time
     }
 }

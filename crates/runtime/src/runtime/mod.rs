@@ -297,6 +297,7 @@ impl<E: Engine> Runtime<E> {
         sent_at: Timestamp,
         datagram: &mut Vec<u8>,
     ) -> Option<SocketAddr> {
+        self.send_health_messages(sent_at);
         let Context { local, transport, .. } = &mut self.context;
         if local.stop_reason.is_some() {
             return None;

@@ -24,7 +24,7 @@ impl<E: Engine> Runtime<E> {
         datagram: &mut [u8],
     ) {
         let Context { local, transport, health, .. } = &mut self.context;
-        health.record_datagram(local.now - arrived_at);
+        health.record_datagram(local.now, arrived_at);
         let Some(packet) =
             transport.handle_datagram(local.now, arrived_at, source, datagram, local)
         else {

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use cellswarm_protocol::OverloadPolicy;
-use cellswarm_runtime::{Event, Runtime, Settings, StateFile, StoredState};
+use cellswarm_runtime::{CpuTimes, Event, Runtime, Settings, StateFile, StoredState};
 use cellswarm_storage::{Command, StorageEvent, StorageResult};
 use cellswarm_types::{
     CellResult, LogRecord, RecordUpdate, Request, RunOutcome, SubscriptionCommand, Timestamp,
@@ -59,7 +59,7 @@ pub(crate) struct Process {
     address: SocketAddr,
     pub engine_state: Rc<EngineState>,
     cpu_costs: CpuCosts,
-    cpu_time: Duration,
+    cpu_times: CpuTimes,
     next_cpu_sample_time: Timestamp,
     /// The end of the last batch.
     busy_until: Timestamp,
@@ -107,7 +107,7 @@ impl Process {
             wake_time: now,
             engine_state,
             cpu_costs: parameters.cpu_costs,
-            cpu_time: Duration::ZERO,
+            cpu_times: CpuTimes::default(),
             next_cpu_sample_time: now,
             busy_until: now,
             has_unsent_output: false,
@@ -147,7 +147,7 @@ impl Process {
         self.runtime.start_batch(self.clock.to_local_time(now), now - input_time);
         if now >= self.next_cpu_sample_time {
             self.next_cpu_sample_time = now + CPU_SAMPLE_INTERVAL;
-            self.runtime.record_cpu_time(self.cpu_time);
+            self.runtime.record_cpu_times(self.cpu_times);
         }
         let mut work = WorkCounts::default();
         if !is_disk_stalled {
@@ -181,7 +181,8 @@ impl Process {
     }
 
     fn use_cpu(&mut self, now: Timestamp, fault: &BoardFault, cpu_time: Duration) {
-        self.cpu_time += cpu_time;
+        self.cpu_times.used += cpu_time;
+        self.cpu_times.runnable += fault.scale_cpu_time(cpu_time);
         self.busy_until = self.busy_until.max(now) + fault.scale_cpu_time(cpu_time);
     }
 

@@ -48,6 +48,10 @@ pub struct Simulation {
 impl Simulation {
     /// Starts and initializes a swarm. No client is running yet.
     pub fn new(parameters: Parameters) -> Self {
+        if let Ok(level) = std::env::var("CELLSWARM_TRACE") {
+            let level: tracing::Level = level.parse().expect("CELLSWARM_TRACE is a log level");
+            _ = tracing_subscriber::fmt().with_max_level(level).without_time().try_init();
+        }
         tracing::info!(?parameters);
         let mut random = Random::new(parameters.seed);
         let mut simulation = Self {

@@ -9,7 +9,8 @@ use cellswarm_checker::{Command, NodeIndex, Operation};
 use cellswarm_simulator::{
     BoardFault, CpuCosts, Crash, Interruptions, LinkFault, Parameters, Simulation, Uplink,
 };
-use cellswarm_types::{CellName, DegradationCause, Timestamp};
+use cellswarm_types::codec::encode;
+use cellswarm_types::{CellName, DegradationCause, Request, TimerSchedule, Timestamp};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -37,6 +38,9 @@ enum Degradation {
     LossyLink,
     VeryLossyLink,
     BlackHole,
+    VerySlowCpu,
+    VerySlowLink,
+    VeryLateLink,
 }
 
 impl Degradation {
@@ -58,6 +62,9 @@ impl Degradation {
             Self::LateLink => link.delay = to_duration(20)..to_duration(200),
             Self::LossyLink => link.loss_probability = 0.25,
             Self::VeryLossyLink => link.loss_probability = 0.4,
+            Self::VerySlowCpu => board.cpu_slowdown = Some(30.0),
+            Self::VerySlowLink => link.bits_per_second = Some(32_000),
+            Self::VeryLateLink => link.delay = SECOND..to_duration(1500),
             Self::BlackHole => link.max_datagram_bytes = Some(600),
         }
         simulation.set_board_fault(node, board);
@@ -68,9 +75,10 @@ impl Degradation {
         use DegradationCause::*;
         match self {
             Self::SlowCpu => &[SlowCpu],
+            Self::VerySlowCpu => &[SlowCpu, Pauses],
             Self::SlowSyncs | Self::StallingSyncs => &[SlowDisk],
             Self::ShortPauses | Self::LongPauses => &[Pauses],
-            Self::SlowLink | Self::LateLink => &[SlowLink, PacketLoss],
+            Self::SlowLink | Self::LateLink | Self::VerySlowLink | Self::VeryLateLink => &[SlowLink, PacketLoss],
             Self::LossyLink | Self::VeryLossyLink | Self::BlackHole => &[PacketLoss],
         }
     }
@@ -166,6 +174,10 @@ impl Site {
         self.simulation.sum_statistic(|statistics| statistics.activations_total)
     }
 
+    fn count_activations_at(&self, node: NodeIndex) -> u64 {
+        self.simulation.get_statistics(node).protocol.activations_total
+    }
+
     /// Lets the calls of `interval` end, and requires that they succeed and that 99% are on time.
     #[track_caller]
     fn assert_load_held(&mut self, interval: &Range<Timestamp>) {
@@ -206,14 +218,9 @@ fn check_host(degradation: Degradation, rate_per_node: usize) {
     assert_eq!(site.count_hosted_cells(3), 0, "{:?}", site.simulation.get_statistics(3).delays);
     let cause = site.get_cause(3).expect("the node is degraded");
     assert!(degradation.list_causes().contains(&cause), "{cause:?}");
-    let activation_count = site.simulation.get_statistics(3).protocol.activations_total;
+    let activation_count = site.count_activations_at(3);
     let interval = site.run_load(10 * SECOND);
-    let new_count = site.simulation.get_statistics(3).protocol.activations_total - activation_count;
-    // A node with seconds of queued input may still win a few campaigns that it started earlier.
-    assert!(
-        new_count == 0 || degradation == Degradation::SlowCpu,
-        "{new_count} cells have returned"
-    );
+    assert_eq!(site.count_activations_at(3), activation_count, "cells have returned");
     assert_eq!(site.count_hosted_cells(3), 0);
     site.assert_load_held(&interval);
     site.finish_run(&[3]);
@@ -250,29 +257,51 @@ fn check_successor(degradation: Degradation) {
     site.finish_run(&[successor]);
 }
 
+/// Counts the replicas of `cell` whose value has no timer. A takeover does not change that.
+fn count_replicas_without_timer(simulation: &Simulation, cell: &CellName) -> usize {
+    let replicas =
+        simulation.list_nodes().into_iter().filter_map(|node| simulation.get_replica(node, cell));
+    replicas.filter(|replica| replica.header.status.is_idle()).count()
+}
+
 fn check_cell_with_only_a_timer(degradation: Degradation) {
-    let mut parameters = create_parameters(7);
-    parameters.engine.timer_delay = Some(20 * SECOND);
-    let mut site = Site::new(parameters, 0, 0);
-    append_element(&mut site.simulation, 0, 1);
-    let cell = get_scripted_cell();
-    let [host, successor, ..] = site.simulation.list_members(&cell)[..] else { panic!() };
-    site.run_load(5 * SECOND);
-    site.degrade_node(host, degradation);
-    site.run_load(ONSET_DURATION);
-    let get_version = |simulation: &Simulation| {
-        simulation.get_replica(successor, &cell).unwrap().header.accepted.version
-    };
-    let version = get_version(&site.simulation);
-    site.run_load(10 * SECOND + MAX_P99_LATENCY);
-    assert!(get_version(&site.simulation) > version, "the timer is late");
-    // An idle CPU or disk delays nothing, and an idle link drops no large packet.
-    use Degradation::*;
-    if matches!(degradation, ShortPauses | LongPauses | LateLink | LossyLink | VeryLossyLink) {
-        assert_eq!(site.count_hosted_cells(host), 0);
+    const HEALTHY_DURATION: Duration = Duration::from_secs(5);
+    for fault_duration in [ONSET_DURATION, 3 * ONSET_DURATION] {
+        let mut site = Site::new(create_parameters(7), 0, 0);
+        let cell = CellName::new("clock", "pump").unwrap();
+        let set_timer = |simulation: &mut Simulation, schedule: Option<TimerSchedule>| {
+            let operation = cellswarm_types::Operation::Call {
+                method: "set".into(),
+                payload: encode(&vec![("stop", schedule)]).into(),
+                is_read_only: false,
+                min_deployment: 0,
+            };
+            simulation.execute_request(0, Request::new(cell.clone(), operation)).unwrap();
+        };
+        set_timer(&mut site.simulation, None);
+        let (delay, start_time) = (HEALTHY_DURATION + fault_duration, site.simulation.now());
+        let delay_ms = delay.as_millis() as u64;
+        set_timer(&mut site.simulation, Some(TimerSchedule::Delay { delay_ms }));
+        let due_times = start_time + delay..site.simulation.now() + delay;
+        let host = site.simulation.list_members(&cell)[0];
+        site.simulation.run_for(start_time + HEALTHY_DURATION - site.simulation.now());
+        site.degrade_node(host, degradation);
+        site.simulation.run_for(due_times.start - site.simulation.now());
+        assert_eq!(count_replicas_without_timer(&site.simulation, &cell), 0);
+        site.simulation.run_for(due_times.end + MAX_P99_LATENCY - site.simulation.now());
+        assert!(
+            count_replicas_without_timer(&site.simulation, &cell) >= 3,
+            "a timer that is due {fault_duration:?} after the onset is late"
+        );
+        // An idle CPU or disk delays nothing, and an idle link drops no large packet.
+        use Degradation::*;
+        if matches!(degradation, ShortPauses | LongPauses | LateLink | LossyLink | VeryLossyLink) {
+            assert_eq!(site.count_hosted_cells(host), 0);
+        }
+        site.run_load(SECOND);
+        site.degraded_nodes.remove(&host);
+        site.finish_run(&[]);
     }
-    site.degraded_nodes.remove(&host);
-    site.finish_run(&[]);
 }
 
 macro_rules! test_degradations {
@@ -317,7 +346,10 @@ test_degradations!(
     slow_link: SlowLink,
     late_link: LateLink,
     lossy_link: LossyLink,
-    very_lossy_link: VeryLossyLink
+    very_lossy_link: VeryLossyLink,
+    very_slow_cpu: VerySlowCpu,
+    very_slow_link: VerySlowLink,
+    very_late_link: VeryLateLink
 );
 
 /// The transport finds the MTU, so the board stays healthy and keeps its cells.
@@ -402,14 +434,6 @@ fn measure_calls_after_link_delay(nodes: &[NodeIndex], delay: Range<Duration>) -
     durations
 }
 
-#[test]
-#[should_panic(expected = "known issue: a call took")]
-fn known_issue_extreme_degradation_delays_calls_for_over_5_s() {
-    let durations = measure_calls_after_link_delay(&[2], SECOND..to_duration(1500));
-    let worst = durations.into_iter().max().unwrap();
-    assert!(worst < SECOND, "known issue: a call took {worst:?}");
-}
-
 /// Each round trip grows by 80 ms. A call needs two of them, so the 2% that lose a packet are late.
 #[test]
 fn longer_route_is_no_congestion() {
@@ -492,6 +516,48 @@ fn busy_successors_are_not_degraded() {
     site.finish_run(&[]);
 }
 
+/// Floods the cells of one board, which then hands some of them to others.
+fn flood_board(parameters: Parameters, rate: usize) {
+    let mut site = Site::new(parameters, 700, 10);
+    let simulation = &site.simulation;
+    site.cells.retain(|cell| simulation.list_members(cell)[0] == 3);
+    site.rate = rate;
+    site.run_load(10 * SECOND);
+    site.finish_run(&[]);
+}
+
+/// A probe and its answer wait for the end of a batch, which takes 100 ms or more.
+#[test]
+fn board_with_long_batches_is_not_degraded() {
+    for (run_ms, rate) in [(5, 400), (10, 200), (20, 150)] {
+        let mut parameters = create_parameters(7);
+        parameters.cpu_costs.handler_run = to_duration(run_ms);
+        flood_board(parameters, rate);
+    }
+}
+
+#[test]
+fn board_that_fills_its_link_is_not_degraded() {
+    let mut parameters = create_parameters(7);
+    parameters.engine.padding_bytes = 16 << 10;
+    parameters.cpu_costs.handler_run = Duration::from_micros(100);
+    flood_board(parameters, 300);
+}
+
+/// The successors of a strip load, fetch and copy its values while they serve twice their load.
+#[test]
+fn successors_that_repair_large_values_are_not_degraded() {
+    let mut parameters = Parameters { grace_period: 3 * SECOND, ..create_parameters(14) };
+    parameters.engine.initial_state_bytes = 32 << 10;
+    let mut site = Site::with_uniform_load(parameters, 160);
+    for node in [5, 12] {
+        site.ingresses.retain(|&ingress| ingress != node);
+        site.simulation.destroy_node(node);
+    }
+    site.run_load(15 * SECOND);
+    site.finish_run(&[]);
+}
+
 #[test]
 fn boards_beyond_a_full_uplink_are_not_degraded() {
     for side_count in [3, 7] {
@@ -507,21 +573,27 @@ fn boards_beyond_a_full_uplink_are_not_degraded() {
     }
 }
 
+/// The board has the CPU for all of its cells, but little to spare.
 #[test]
-fn slower_board_sheds_some_cells_without_oscillation() {
+fn slower_board_sheds_some_cells_before_it_is_congested() {
     let mut site = Site::with_uniform_load(create_parameters(7), HIGH_RATE);
     let initial_count = site.count_hosted_cells(3);
     site.ingresses.retain(|&node| node != 3);
     site.simulation
-        .set_board_fault(3, BoardFault { cpu_slowdown: Some(2.0), ..BoardFault::default() });
-    let activation_count = site.count_activations();
-    site.run_load(ONSET_DURATION);
-    let interval = site.run_load(25 * SECOND);
+        .set_board_fault(3, BoardFault { cpu_slowdown: Some(1.8), ..BoardFault::default() });
+    let (activation_count, start_time) = (site.count_activations(), site.simulation.now());
+    while site.count_hosted_cells(3) == initial_count {
+        assert!(site.simulation.now() - start_time < ONSET_DURATION, "no cell has moved");
+        site.run_load(to_duration(100));
+        let statistics = site.simulation.get_statistics(3).protocol;
+        assert!(!statistics.is_shedding_load, "congested at {:?}", statistics.queue_delay);
+    }
+    let end_time = site.run_load(25 * SECOND).end;
     let hosted_count = site.count_hosted_cells(3);
-    assert!((1..initial_count).contains(&hosted_count), "{hosted_count} of {initial_count} cells");
+    assert!(hosted_count >= initial_count / 3, "{hosted_count} of {initial_count} cells remain");
     let move_count = (site.count_activations() - activation_count) as usize;
-    assert!(move_count < 3 * initial_count / 2, "{move_count} moves of {initial_count} cells");
-    assert_p99_latency(&site.simulation, &interval);
+    assert_eq!(move_count, initial_count - hosted_count, "a cell has moved twice");
+    site.assert_load_held(&(start_time..end_time));
     site.finish_run(&[]);
 }
 
