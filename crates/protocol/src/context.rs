@@ -287,7 +287,11 @@ impl Context<'_> {
 
     pub fn get_status(&self, peer: ReplicaId) -> PeerStatus {
         match self.environment.get_peer_status(peer) {
-            PeerStatus::Stable | PeerStatus::Starting if self.node.late_peers.contains_peer(self.now, peer) => PeerStatus::Degraded,
+            PeerStatus::Stable | PeerStatus::Starting
+                if self.node.late_peers.contains_peer(self.now, peer) =>
+            {
+                PeerStatus::Degraded
+            }
             status => status,
         }
     }

@@ -27,7 +27,7 @@ pub use clock::{
 };
 pub use conversion::{ConvertedPeerSearch, StoredSwarm};
 pub use disk::DiskHealth;
-pub use health::CpuTimes;
 pub use event::{Event, Statistics, StopReason};
+pub use health::CpuTimes;
 pub use runtime::Runtime;
 pub use startup::{Settings, StateFile, StoredState, open_store};

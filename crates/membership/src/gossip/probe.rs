@@ -184,7 +184,8 @@ impl Membership {
 
     fn handle_probe_failure(&mut self, target: ReplicaId) {
         self.probes.cancel_probe(target);
-        if self.probes.is_isolated(self.now) || self.get_local_member().get_degradation().is_some() {
+        if self.probes.is_isolated(self.now) || self.get_local_member().get_degradation().is_some()
+        {
             self.set_liveness(target, Liveness::Unconfirmed, self.swarm_time);
         } else {
             self.set_liveness(target, Liveness::Down, self.swarm_time);

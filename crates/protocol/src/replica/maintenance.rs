@@ -342,7 +342,8 @@ impl Replica {
         matches!(self.role, Role::Follower)
             && promised != Ballot::ZERO
             && !self.record.header().is_dormant()
-            && (context.is_down(promised.proposer) || context.can_relieve_unused_cell(promised.proposer, &self.record.header().status))
+            && (context.is_down(promised.proposer)
+                || context.can_relieve_unused_cell(promised.proposer, &self.record.header().status))
             && self.can_propose(context)
             && live_members.count() >= config.quorum_size()
     }

@@ -49,7 +49,7 @@ fn cells_leave_a_congested_node_and_return_only_when_the_load_falls() {
 }
 
 #[test]
-fn node_that_gave_up_every_cell_gets_them_back_when_the_traffic_ends() {
+fn node_that_gave_up_every_used_cell_gets_them_back_when_the_traffic_ends() {
     let mut cluster = create_loaded_cluster();
     let count_cells =
         |cluster: &ScriptedCluster| cluster.nodes[0].protocol.get_statistics().hosted_cell_count;
@@ -57,7 +57,8 @@ fn node_that_gave_up_every_cell_gets_them_back_when_the_traffic_ends() {
     for is_congested in [true, false] {
         cluster.nodes[0].environment.is_congested = is_congested;
         run_load(&mut cluster, 10, 2);
-        assert_eq!(count_cells(&cluster), 0);
+        // The directory cell gets no message, so its hand-over would gain nothing.
+        assert_eq!(count_cells(&cluster), initial_count - CELL_COUNT);
     }
     cluster.run_for(10_000);
     assert_eq!(count_cells(&cluster), initial_count);

@@ -5,10 +5,6 @@ use std::time::Duration;
 pub(super) const SLOT_DURATION: Duration = Duration::from_millis(250);
 const SLOTS_PER_PERIOD: usize = 4;
 const PERIOD_COUNT: usize = 3;
-/// A delay counts after fewer slots if each of them has this multiple of it.
-const SEVERITY_FACTOR: u32 = 2;
-/// One more than a single event can fill.
-const SEVERE_SLOT_COUNT: usize = SLOTS_PER_PERIOD + 1;
 /// Halves the peak in 10 s.
 const PEAK_DECAY_PER_SLOT: f32 = 0.983;
 
@@ -69,21 +65,12 @@ impl DelayHistory {
         self.compute_lowest_mean(PERIOD_COUNT)
     }
 
-    /// Like [`Self::compute_sustained_delay`], but a severe delay needs only the latest slots.
-    pub fn compute_early_delay(&self) -> Duration {
-        self.compute_sustained_delay().max(self.compute_severe_delay(SEVERE_SLOT_COUNT))
-    }
-
-    /// Returns the delay that will count if it lasts for one more period.
+    /// Returns the delay that will be sustained if it lasts for one more period, or half of that of the
+    /// latest slot. Under such a delay, the reports that a verdict needs take long to arrive.
     pub fn compute_emerging_delay(&self) -> Duration {
-        let severe_delay = self.compute_severe_delay(SEVERE_SLOT_COUNT - SLOTS_PER_PERIOD);
-        self.compute_lowest_mean(PERIOD_COUNT - 1).max(severe_delay)
-    }
-
-    fn compute_severe_delay(&self, slot_count: usize) -> Duration {
-        let min_weight = self.min_period_weight / SLOTS_PER_PERIOD as f32;
-        let means = self.slots[..slot_count].chunks(1).map(|slot| compute_mean(slot, min_weight));
-        means.min().unwrap_or_default() / SEVERITY_FACTOR
+        let latest =
+            compute_mean(&self.slots[..1], self.min_period_weight / SLOTS_PER_PERIOD as f32);
+        self.compute_lowest_mean(PERIOD_COUNT - 1).max(latest / 2)
     }
 
     pub fn compute_mean(&self) -> Duration {

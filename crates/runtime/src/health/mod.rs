@@ -58,7 +58,7 @@ const USUAL_CPU_USE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 const RATE_TIME_CONSTANT: Duration = Duration::from_millis(750);
 const MIN_REPORT_COUNT: usize = 2;
 const MAX_REPORT_COUNT: usize = 5;
-const REPORT_REFRESH_AGE: Duration = Duration::from_millis(750);
+const REPORT_REFRESH_AGE: Duration = Duration::from_secs(1);
 const REPORT_LIFETIME: Duration = Duration::from_secs(4);
 /// An idle disk gets a write this often while it seems slow, and otherwise when a peer asks.
 const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -226,6 +226,11 @@ impl HealthMonitor {
         self.prober.start_series(now);
     }
 
+    /// Reports the peers whose paths have a queue, which says nothing about the others.
+    pub fn set_delayed_peers(&mut self, peers: Vec<ReplicaId>) {
+        self.prober.delayed_peers = peers;
+    }
+
     pub fn record_cpu_times(&mut self, now: Timestamp, times: CpuTimes) {
         self.cpu_use.record_total(now, times.used.as_secs_f64());
         self.utilization.record_total(now, times.runnable.as_secs_f64());
@@ -319,7 +324,12 @@ impl HealthMonitor {
         self.slot_end_time <= now
     }
 
-    pub fn update_verdict(&mut self, now: Timestamp, traffic: &Statistics, membership: &Membership) {
+    pub fn update_verdict(
+        &mut self,
+        now: Timestamp,
+        traffic: &Statistics,
+        membership: &Membership,
+    ) {
         let slot_count = 1 + (now - self.slot_end_time).div_duration_f32(SLOT_DURATION) as u32;
         self.slot_end_time = self.slot_end_time + SLOT_DURATION * slot_count;
         self.sent_bytes.record_total(now, traffic.sent_bytes as f64);
@@ -428,7 +438,7 @@ impl HealthMonitor {
 
     /// Applies the rule.
     fn is_degraded_by(&mut self, cause: DegradationCause, membership: &Membership) -> bool {
-        if !self.is_suspected(cause) {
+        if !self.exceeds_floor(cause, 2) {
             return false;
         }
         let default_delay = (cause == SlowCpu).then_some(UNREPORTED_CPU_DELAY);
@@ -437,13 +447,10 @@ impl HealthMonitor {
         };
         let max_delay = peer_delay * PEER_DELAY_FACTOR;
         let history = self.get_history(cause);
-        // A bad link makes most calls late, so it gets less time than a CPU or a disk.
-        let is_link = matches!(cause, SlowLink | PacketLoss);
-        let delay =
-            if is_link { history.compute_early_delay() } else { history.compute_sustained_delay() };
-        let delay = self.subtract_cpu_share(cause, delay);
+        let delay = self.subtract_cpu_share(cause, history.compute_sustained_delay());
         tracing::debug!(?cause, ?delay, ?peer_delay, cpu_use = self.cpu_use.rate, "late");
-        self.is_network_slow |= is_link && history.compute_mean() <= max_delay;
+        self.is_network_slow |=
+            matches!(cause, SlowLink | PacketLoss) && history.compute_mean() <= max_delay;
         delay > max_delay.max(self.get_floor(cause))
             && !self.is_explained_by_load(cause)
             && (self.get_cause().is_some() || membership.has_room_for_degradation())
@@ -454,7 +461,10 @@ impl HealthMonitor {
         let peer_use = self.compute_peer_median(|report| Some(report.cpu_use));
         let usual_use = self.usual_cpu_use.max(peer_use.unwrap_or_default());
         match cause {
-            Pauses => self.cpu_use.rate > usual_use * BURST_CPU_USE_FACTOR || self.utilization.rate > MAX_PAUSED_UTILIZATION,
+            Pauses => {
+                self.cpu_use.rate > usual_use * BURST_CPU_USE_FACTOR
+                    || self.utilization.rate > MAX_PAUSED_UTILIZATION
+            }
             SlowCpu => self.cpu_use.rate >= usual_use * MIN_BUSY_CPU_USE_FACTOR,
             PacketLoss if self.is_link_overflowing() && self.get_cause().is_none() => true,
             SlowLink | PacketLoss => self.get_traffic_rate() > BUSY_LINK_RATE,
@@ -481,7 +491,7 @@ impl HealthMonitor {
         if !is_late && self.busy_since.is_none() {
             return;
         }
-        let needs_disk_delay = self.is_suspected(SlowDisk);
+        let needs_disk_delay = self.exceeds_floor(SlowDisk, 2);
         let is_urgent = is_late && self.get_cause().is_none();
         let max_age = if is_urgent { REPORT_REFRESH_AGE } else { REPORT_LIFETIME / 2 };
         let usable = self.reports.iter().filter(|(time, _, report)| {
@@ -526,6 +536,11 @@ impl HealthMonitor {
             let is_known = cause != SlowDisk || !self.is_disk_idle();
             is_known.then(|| u16::try_from(delay_ms).unwrap_or(u16::MAX))
         });
-        Report { delays_ms, cpu_use: self.cpu_use.rate, utilization: self.utilization.rate, traffic_rate: self.get_traffic_rate() }
+        Report {
+            delays_ms,
+            cpu_use: self.cpu_use.rate,
+            utilization: self.utilization.rate,
+            traffic_rate: self.get_traffic_rate(),
+        }
     }
 }

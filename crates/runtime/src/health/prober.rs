@@ -33,6 +33,8 @@ pub(super) struct LinkProber {
     pending_times: VecDeque<Timestamp>,
     /// The last peer that answered quickly.
     best_peer: Option<ReplicaId>,
+    /// The peers whose paths have a queue. Others are tried first.
+    pub delayed_peers: Vec<ReplicaId>,
     /// The probes since that answer.
     unanswered_count: u32,
     /// The probes that have timed out since the last `take_lost_count`, less the withdrawn ones.
@@ -132,7 +134,7 @@ impl LinkProber {
         lost_count.cast_unsigned()
     }
 
-    /// Tries in turn the best peer, any peer, and one in the same rack, which needs no uplink.
+    /// Tries in turn the best peer, one without a queue, and one in the same rack, which needs no uplink.
     fn select_peer(&self, membership: &Membership, rng: &mut impl Rng) -> Option<ReplicaId> {
         let local = &membership.get_local_member().profile;
         let list_peers = || {
@@ -145,7 +147,10 @@ impl LinkProber {
         };
         let preferred = match self.unanswered_count % 3 {
             0 => self.best_peer.filter(|&peer| membership.get_peer_status(peer).is_alive()),
-            1 => None,
+            1 => {
+                let replicas = list_peers().map(|profile| profile.replica);
+                replicas.filter(|peer| !self.delayed_peers.contains(peer)).choose(rng)
+            }
             _ => {
                 let neighbors = list_peers().filter(|profile| profile.rack == local.rack);
                 neighbors.choose(rng).map(|profile| profile.replica)

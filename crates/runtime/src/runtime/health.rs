@@ -32,6 +32,8 @@ impl<E: Engine> Runtime<E> {
         }
         if health.is_verdict_due(now) {
             let previous_cause = health.get_cause();
+            let delayed_paths = transport.list_delayed_paths(now);
+            health.set_delayed_peers(delayed_paths.into_iter().map(|(peer, _)| peer).collect());
             health.update_verdict(now, &transport.get_statistics(), membership);
             membership.set_degradation(health.get_cause(), health.get_late_duration());
             match health.get_cause() {
