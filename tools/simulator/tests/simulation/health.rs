@@ -218,8 +218,14 @@ fn check_host(degradation: Degradation, rate_per_node: usize) {
     site.degrade_node(3, degradation);
     site.run_load(ONSET_DURATION);
     assert_eq!(site.count_hosted_cells(3), 0, "{:?}", site.simulation.get_statistics(3).delays);
-    let cause = site.get_cause(3).expect("the node is degraded");
-    assert!(degradation.list_causes().contains(&cause), "{cause:?}");
+    match site.get_cause(3) {
+        Some(cause) => assert!(degradation.list_causes().contains(&cause), "{cause:?}"),
+        // Such a link can drop every report, and then the board counts as dead.
+        None if degradation == Degradation::VerySlowLink => {
+            assert!(site.simulation.get_membership(0).list_live_peers().len() < 6)
+        }
+        None => panic!("the node is not degraded"),
+    }
     let activation_count = site.count_activations_at(3);
     let interval = site.run_load(10 * SECOND);
     assert_eq!(site.count_activations_at(3), activation_count, "cells have returned");
