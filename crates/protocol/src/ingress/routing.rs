@@ -343,6 +343,10 @@ impl Ingress {
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         let is_only_delivery = pending.open_copy_count == 0;
+        // After an outage, the backlog of other ingresses puts even a quiet cell above its share.
+        let is_refusal_brief = context.node.peers.is_recovering(context.now)
+            && pending.submission.deadline - context.now > 2 * BUSY_HOST_DELAY
+            && self.counters_by_cell.get(&pending.cell).is_some_and(|counters| counters.len() == 1);
         // A client can name any sender, but cannot select the kind.
         let kind = pending.submission.request.message_id.map(|id| id.kind);
         let has_assigned_id = matches!(kind, Some(SenderKind::Node { .. }));
@@ -359,7 +363,10 @@ impl Ingress {
                 response.is_duplicate &= !has_assigned_id;
             }
             // Another copy may take effect, so `overloaded` would be untrue.
-            Err(error) if error.code == ErrorCode::Overloaded && !is_only_delivery => {
+            Err(error)
+                if error.code == ErrorCode::Overloaded
+                    && (!is_only_delivery || is_refusal_brief) =>
+            {
                 pending.resend_at = context.now + BUSY_HOST_DELAY;
                 pending.progress_deadline =
                     context.now + get_progress_timeout(context, pending.destination);

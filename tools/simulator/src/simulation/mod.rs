@@ -224,6 +224,13 @@ impl Simulation {
         config.unwrap_or_default().members.into_iter().filter_map(find_node).collect()
     }
 
+    /// Like [`Self::list_members`] for a cell that is on its target, but in constant time.
+    pub fn list_target_nodes(&self, cell: &CellName) -> Vec<NodeIndex> {
+        let find_node =
+            |replica| self.nodes.iter().position(|node| node.profile.replica == replica);
+        self.get_membership(0).select_target(cell).into_iter().filter_map(find_node).collect()
+    }
+
     pub fn read_clock(&self, node: NodeIndex) -> ClockReading {
         let process = self.nodes[node].process.as_ref().expect("the node is running");
         let reading = process.runtime.read_clock();

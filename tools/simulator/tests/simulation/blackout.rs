@@ -59,7 +59,7 @@ fn measure_waits(node_count: usize, seed: u64) -> Vec<Duration> {
     let mut site = Site::new(parameters, node_count * CELLS_PER_NODE);
     let create_probe = |cell: &CellName| Probe {
         cell: cell.clone(),
-        members: site.simulation.list_members(cell),
+        members: site.simulation.list_target_nodes(cell),
         has_majority: false,
         wait: None,
         max_wait: Duration::ZERO,
@@ -116,7 +116,6 @@ fn cells_answer_within_5_s_of_their_majority() {
 }
 
 #[test]
-#[ignore = "takes about three minutes"]
 fn cells_of_100_boards_answer_within_5_s_of_their_majority() {
     assert_waits(&measure_waits(100, 0));
 }

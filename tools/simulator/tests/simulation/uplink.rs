@@ -101,15 +101,31 @@ fn recovers_from_a_strip_reboot_during_a_burst() {
     assert_recovery(site);
 }
 
-/// The first write to each cell also needs an election, so the load exceeds the capacity at first.
+/// The first write to each cell also needs an election, which takes about as many bytes. So the load
+/// exceeds the capacity at first, and each election counts toward the goodput.
 #[test]
 fn recovers_from_a_blackout() {
     let (mut site, _) = create_site(DEEP_QUEUE);
     (0..NODE_COUNT).for_each(|node| site.simulation.crash_node(node, Crash::PowerLoss));
     site.simulation.run_for(TRIGGER_DURATION);
     (0..NODE_COUNT).for_each(|node| site.simulation.start_node(node));
-    let intervals = [(); 2].map(|()| site.run_load(RATE, 5 * SECOND));
-    let message_count = count_acknowledgements(&site.simulation, &intervals[1]) as u32;
+    site.run_load(RATE, 5 * SECOND);
+    let count_elections =
+        |site: &Site| site.simulation.sum_statistic(|node| node.activations_total);
+    let mut message_count = 0;
+    for _ in 0..5 {
+        let initial_count = count_elections(&site);
+        let interval = site.run_load(RATE, SECOND);
+        let goodput = count_acknowledgements(&site.simulation, &interval) as u32;
+        let election_count = (count_elections(&site) - initial_count) as u32;
+        let pending_count = site.simulation.count_pending_attempts();
+        assert!(
+            (goodput + election_count) * 100 >= CAPACITY * 95
+                || pending_count <= MAX_NORMAL_PENDING_COUNT,
+            "{goodput} writes and {election_count} elections with {pending_count} attempts pending"
+        );
+        message_count += goodput;
+    }
     assert!(message_count * 100 >= 5 * RATE * 95, "{message_count} messages were acknowledged");
     assert_normal_latency(site);
 }
