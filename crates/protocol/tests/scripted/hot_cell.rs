@@ -215,7 +215,8 @@ fn other_cells_leave_a_briefly_congested_host_until_its_hot_cell_cools_down() {
         cell.cluster.nodes[0].environment.is_congested = is_congested;
         cell.run_load(INGRESSES, 1000, duration_ms);
     }
-    assert_eq!((count_cells(&cell), initial_count), (1, 3));
+    // One of the other two has had no message since, so its hand-over would gain nothing.
+    assert_eq!((count_cells(&cell), initial_count), (2, 3));
     cell.cluster.run_for(10_000);
     assert_eq!(count_cells(&cell), initial_count);
 }

@@ -585,11 +585,11 @@ fn boards_beyond_a_full_uplink_are_not_degraded() {
 /// The board has the CPU for all of its cells, but little to spare.
 #[test]
 fn slower_board_sheds_some_cells_before_it_is_congested() {
-    let mut site = Site::with_uniform_load(create_parameters(7), HIGH_RATE);
+    let mut site = Site::with_uniform_load(create_parameters(7), 70);
     let initial_count = site.count_hosted_cells(3);
     site.ingresses.retain(|&node| node != 3);
     site.simulation
-        .set_board_fault(3, BoardFault { cpu_slowdown: Some(1.8), ..BoardFault::default() });
+        .set_board_fault(3, BoardFault { cpu_slowdown: Some(2.0), ..BoardFault::default() });
     let (activation_count, start_time) = (site.count_activations(), site.simulation.now());
     while site.count_hosted_cells(3) == initial_count {
         assert!(site.simulation.now() - start_time < ONSET_DURATION, "no cell has moved");
@@ -603,6 +603,24 @@ fn slower_board_sheds_some_cells_before_it_is_congested() {
     let move_count = (site.count_activations() - activation_count) as usize;
     assert_eq!(move_count, initial_count - hosted_count, "a cell has moved twice");
     site.assert_load_held(&(start_time..end_time));
+    site.finish_run(&[]);
+}
+
+#[test]
+fn slower_board_sheds_some_cells_without_oscillation() {
+    let mut site = Site::with_uniform_load(create_parameters(7), HIGH_RATE);
+    let initial_count = site.count_hosted_cells(3);
+    site.ingresses.retain(|&node| node != 3);
+    site.simulation
+        .set_board_fault(3, BoardFault { cpu_slowdown: Some(2.0), ..BoardFault::default() });
+    let activation_count = site.count_activations();
+    site.run_load(ONSET_DURATION);
+    let interval = site.run_load(25 * SECOND);
+    let hosted_count = site.count_hosted_cells(3);
+    assert!((1..initial_count).contains(&hosted_count), "{hosted_count} of {initial_count} cells");
+    let move_count = (site.count_activations() - activation_count) as usize;
+    assert!(move_count < 3 * initial_count / 2, "{move_count} moves of {initial_count} cells");
+    assert_p99_latency(&site.simulation, &interval);
     site.finish_run(&[]);
 }
 
