@@ -12,7 +12,7 @@ Only the host moves, among the cell's replicas, by the invitation that already r
 - A node is congested while its admission window is being limited by its link or CPU, or its round trips to most peers are long. The latter shows a full inbound link.
 - After 1.5 s of that, at 200 hosted messages/s or more, it offers its busiest cells to the next member in rank: 3% of its load in the first half second, and half as much again in each next one.
 - An invitation states the cell's rate. A congested node declines it, as does one that would exceed 85% of the rate at which its own last congestion ended. That gap prevents oscillation.
-- A node forgets that rate when its traffic has halved for 5 s, or after 5 minutes. So under constant load a slow node that is no longer congested gets its cells back, and gives them up again, every 5 minutes.
+- A node forgets that rate when its traffic has halved for 5 s, or after 5 minutes. So under constant load a node with a slow link gets its cells back, and gives them up again, every 5 minutes.
 - A cell above 500 messages/s never moves. Its neighbors do.
 
 Gossiping each node's load was not built: the receiver's own answer is more recent and needs no state on other nodes.
@@ -57,3 +57,16 @@ in a gap of its own congestion. It then refused its own cells back, because it h
 
 A node now takes only its own cells for 10 s after a lasting congestion. The search then ends at 21,700 instead of 19,000, in one run each; that build also had
 shorter range edits and a new admission queue. `boards-5/slow-link` still holds 7,000.
+
+## A capacity that only fell
+
+On 300 boards at 204,000/s, 0.5 to 1.2% were late in most of the first 80 s. Then one VM had 30 to 49% steal time for a minute, and 7 to 17% stayed late until the end, long after it had recovered.
+Every board that had once been slower kept its reduced capacity for five minutes, and refused its own cells: one VM's boards hosted 45 cells each at 55% of their quota.
+Boards without such a record accepted any number, up to 487 where the mean is 167. When their VM became slower, nobody took a cell from them, and hand-overs fell to 3 per second on the whole site.
+
+- A capacity that was measured without spare CPU now rises while the node has some, in proportion to it. That of a full link stays, because a node cannot measure its link's spare capacity.
+- Only a node with spare CPU takes a cell of which it is not the first member. A better rank than the host's used to suffice, so cells drifted to the second member whatever its load.
+- Long ping round trips count as congestion only together with a shared delay. They include both nodes' pauses, and go mostly to slow peers, so 15 to 45% of the healthy boards had them at any time.
+
+A prototype of the first and third rule, with another measure of utilization, on 20 other VMs with 9% steal time: 4.8% late in the first 130 s against 16.7% without it, one run each.
+It had 1,600 errors in 242 s against 48,000 in 130 s. It still moved about 170 cells a second, with thresholds of 0.6 and 0.8 and a growth of a sixteenth per pass. The code is more cautious.

@@ -96,6 +96,9 @@ pub trait Environment: Engine {
         false
     }
 
+    /// Returns the recent share of the time in which this node's event loop has run or waited for a CPU.
+    fn get_utilization(&self) -> f32;
+
     /// Returns the percentage of its cells that `peer` may have back since it was last degraded.
     fn get_return_percent(&self, _peer: ReplicaId) -> u8 {
         100

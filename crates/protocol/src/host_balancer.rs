@@ -3,7 +3,8 @@
 //!
 //! While its congestion lasts, the node invites other members to host its busiest cells. It
 //! remembers the message rate at which the congestion ended, and accepts an invitation only while
-//! it stays well below that rate. See journal/host-balancing.md.
+//! it stays well below that rate. If its CPU was the limit, that rate rises again while it has spare
+//! CPU. Only such a node takes cells that are not its own. See journal/host-balancing.md.
 //!
 //! # Invariant
 //!
@@ -32,6 +33,12 @@ const MIN_CONGESTION_RATE: MessageRate = 200;
 const MIN_SLOWER_RATE: MessageRate = 10;
 /// The gap below 100 is the hysteresis that prevents oscillation.
 const USABLE_CAPACITY_PERCENT: MessageRate = 85;
+/// Below this utilization a node has spare CPU. It is well below that at which a node is slower than its peers.
+const SPARE_UTILIZATION: f32 = 0.5;
+/// In each pass, a limited node's rate grows by this multiple of its spare utilization.
+const GROWTH_PER_SPARE_UTILIZATION: f32 = 0.125;
+/// A lower rate grows as this one does.
+const MIN_GROWING_RATE: MessageRate = 100;
 /// After a lasting congestion, a node takes only its own cells for this long. Otherwise the nodes of
 /// an overloaded swarm would exchange cells in each gap of their congestion.
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
@@ -52,9 +59,12 @@ const INVITATION_PAUSE: Duration = Duration::from_secs(3);
 const DEDICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state of a node at the end of its last congestion.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Capacity {
-    hosted_rate: MessageRate,
+    /// The rate up to which the node accepts cells.
+    usable_rate: MessageRate,
+    /// True if the CPU was the limit. Unlike that of a link, its spare capacity can be measured.
+    is_cpu_bound: bool,
     register_rate: MessageRate,
     measured_at: Timestamp,
     high_traffic_at: Timestamp,
@@ -76,6 +86,10 @@ pub(crate) struct HostBalancer {
     congested_since: Option<Timestamp>,
     /// True if the node has been slower than its peers during this congestion.
     is_slower: bool,
+    /// True if the node has had no spare CPU at some time during this congestion.
+    is_cpu_bound: bool,
+    /// How far the utilization is below [`SPARE_UTILIZATION`].
+    spare_utilization: f32,
     /// False if `congested_since` is set only because the node is slower.
     is_congested: bool,
     /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
@@ -98,11 +112,20 @@ impl HostBalancer {
     }
 
     /// A node that `is_slower` than its peers counts as congested, so that it sheds cells before it is.
-    pub fn record_congestion(&mut self, now: Timestamp, is_congested: bool, is_slower: bool) {
+    pub fn record_load(
+        &mut self,
+        now: Timestamp,
+        is_congested: bool,
+        is_slower: bool,
+        utilization: f32,
+    ) {
         self.is_congested = is_congested;
         self.is_slower = is_slower || (self.is_slower && is_congested);
         self.congested_since =
             (is_congested || is_slower).then(|| self.congested_since.unwrap_or(now));
+        self.spare_utilization = SPARE_UTILIZATION - utilization;
+        self.is_cpu_bound =
+            self.congested_since.is_some() && (self.is_cpu_bound || self.spare_utilization < 0.0);
     }
 
     /// Takes the node's total `message_count`, and returns the cells to hand over in the new pass.
@@ -156,7 +179,7 @@ impl HostBalancer {
     }
 
     /// Returns true, and counts `rate` as hosted, if this node can take a cell with that rate.
-    /// `is_preferred` means that this node has a better rank than the cell's host.
+    /// `is_preferred` means that this node is the cell's first member.
     pub fn reserve_capacity(&mut self, rate: MessageRate, is_preferred: bool) -> bool {
         // A cell that had no message in one pass may have one in the next.
         let new_rate = self.reserved_rate.saturating_add(rate.max(1));
@@ -164,6 +187,7 @@ impl HostBalancer {
         let limit = match (self.congested_since, self.capacity) {
             _ if self.dedicated_until.is_some() => 0,
             _ if is_hot && self.pass_started_at < self.hosts_hot_cell_until => 0,
+            _ if !is_hot && !is_preferred && self.spare_utilization < 0.0 => 0,
             (None, None) => MessageRate::MAX,
             (None, Some(capacity))
                 if !is_preferred
@@ -171,9 +195,7 @@ impl HostBalancer {
             {
                 0
             }
-            (None, Some(capacity)) => {
-                capacity.hosted_rate.saturating_mul(USABLE_CAPACITY_PERCENT) / 100
-            }
+            (None, Some(capacity)) => capacity.usable_rate,
             (Some(_), None) if is_preferred => self.get_min_congestion_rate(),
             (Some(_), _) => 0,
         };
@@ -225,6 +247,20 @@ impl HostBalancer {
         if self.is_slower { MIN_SLOWER_RATE } else { MIN_CONGESTION_RATE }
     }
 
+    /// A CPU's speed changes with other processes and with its temperature. If capacities only fell,
+    /// every node would soon have one, and a congested node could hand over nothing.
+    fn follow_spare_cpu(&mut self) {
+        if let Some(capacity) = self.capacity.as_mut().filter(|capacity| capacity.is_cpu_bound) {
+            capacity.usable_rate = if self.spare_utilization > 0.0 {
+                let factor = self.spare_utilization * GROWTH_PER_SPARE_UTILIZATION;
+                let growth = self.reserved_rate.max(MIN_GROWING_RATE) as f32 * factor;
+                capacity.usable_rate.saturating_add(growth as MessageRate)
+            } else {
+                capacity.usable_rate.min(self.reserved_rate)
+            };
+        }
+    }
+
     fn update_capacity(&mut self, now: Timestamp) {
         let register_rate = self.compute_rate(self.register_message_count);
         self.register_message_count = 0;
@@ -244,14 +280,17 @@ impl HostBalancer {
                 if self.is_congested { grown_rate.clamp(min_rate, max_rate) } else { min_rate };
             // A slower node is still near saturation, so the rate that it now hands over does not count.
             let excess_rate = if self.is_slower { self.handover_rate } else { 0 };
+            let hosted_rate = self.hosted_rate.saturating_sub(excess_rate);
             self.capacity = Some(Capacity {
-                hosted_rate: self.hosted_rate.saturating_sub(excess_rate),
+                usable_rate: hosted_rate.saturating_mul(USABLE_CAPACITY_PERCENT) / 100,
+                is_cpu_bound: self.is_cpu_bound,
                 register_rate,
                 measured_at: now,
                 high_traffic_at: now,
             });
         } else {
             self.handover_rate /= 2;
+            self.follow_spare_cpu();
         }
         self.capacity.take_if(|capacity| {
             if register_rate > MAX_IDLE_RATE.max(capacity.register_rate / 2) {
@@ -269,24 +308,21 @@ mod tests {
 
     #[test]
     fn recently_congested_node_takes_only_its_own_cells() {
-        let (measured_at, high_traffic_at) = Default::default();
-        let capacity =
-            Capacity { hosted_rate: 900, register_rate: 0, measured_at, high_traffic_at };
+        let capacity = Capacity { usable_rate: 900, ..Capacity::default() };
         let mut balancer = HostBalancer { capacity: Some(capacity), ..HostBalancer::default() };
         assert!(balancer.reserve_capacity(1, true) && !balancer.reserve_capacity(1, false));
-        balancer.pass_started_at = measured_at + RECOVERY_DURATION;
+        balancer.pass_started_at = capacity.measured_at + RECOVERY_DURATION;
         assert!(balancer.reserve_capacity(1, false));
     }
 
     #[test]
     fn declined_invitations_do_not_keep_an_idle_node_limited() {
-        let (measured_at, high_traffic_at) = Default::default();
-        let capacity = Capacity { hosted_rate: 0, register_rate: 0, measured_at, high_traffic_at };
+        let capacity = Capacity::default();
         let mut balancer = HostBalancer { capacity: Some(capacity), ..HostBalancer::default() };
         assert!(!balancer.reserve_capacity(0, true));
         for seconds in 1..=LOW_TRAFFIC_DURATION.as_secs() {
             balancer.record_register_message();
-            balancer.start_pass(measured_at + Duration::from_secs(seconds), 0);
+            balancer.start_pass(capacity.measured_at + Duration::from_secs(seconds), 0);
         }
         assert!(balancer.reserve_capacity(0, true));
     }

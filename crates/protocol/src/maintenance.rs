@@ -78,7 +78,8 @@ impl Maintenance {
             let is_congested = context.node.scheduler.load.was_recently_congested(context.now)
                 || context.node.peers.is_congested();
             let is_slower = context.environment.is_slower_than_peers();
-            context.node.balancer.record_congestion(context.now, is_congested, is_slower);
+            let utilization = context.environment.get_utilization();
+            context.node.balancer.record_load(context.now, is_congested, is_slower, utilization);
             if self.unvisited.is_empty() {
                 replicas.release_memory(context);
                 self.start_pass(context, replicas);

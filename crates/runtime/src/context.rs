@@ -237,6 +237,10 @@ impl<E: Engine> Environment for Context<E> {
         self.health.report_late_work(self.local.now);
     }
 
+    fn get_utilization(&self) -> f32 {
+        self.health.get_utilization()
+    }
+
     fn is_slower_than_peers(&self) -> bool {
         self.health.is_slower_than_peers()
     }

@@ -441,7 +441,7 @@ impl Replica {
         rate: Option<MessageRate>,
     ) {
         let members = &self.record.config().members;
-        let is_preferred = members[..host_rank].contains(&context.local_replica());
+        let is_preferred = members[0] == context.local_replica();
         if context.node.engine_health.may_accept_invitation(&self.record.header().name, context.now)
             && !(rate.is_some() && context.is_degraded(context.local_replica()))
             && rate.is_none_or(|rate| context.node.balancer.reserve_capacity(rate, is_preferred))

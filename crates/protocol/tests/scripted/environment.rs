@@ -47,6 +47,7 @@ pub struct TestEnvironment {
     /// The node is still comparing clocks with its peers.
     pub is_clock_starting: bool,
     pub is_congested: bool,
+    pub utilization: f32,
     /// To each peer.
     pub transfer_bytes: usize,
     pub log: Vec<LogRecord>,
@@ -249,6 +250,10 @@ impl Environment for TestEnvironment {
 
     fn cancel_deferred_transfer(&mut self, _: ReplicaId, _: u64) -> bool {
         false
+    }
+
+    fn get_utilization(&self) -> f32 {
+        self.utilization
     }
 
     fn get_queue_delay(&self) -> Duration {

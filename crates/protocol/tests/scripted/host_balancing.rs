@@ -65,6 +65,33 @@ fn node_that_gave_up_every_used_cell_gets_them_back_when_the_traffic_ends() {
 }
 
 #[test]
+fn cells_return_under_the_same_load_once_the_cpu_is_no_longer_the_limit() {
+    let mut cluster = create_loaded_cluster();
+    let mut run_phase = |seconds, is_congested, utilization| {
+        let environment = &mut cluster.nodes[0].environment;
+        (environment.is_congested, environment.utilization) = (is_congested, utilization);
+        run_load(&mut cluster, seconds, 2);
+        cluster.nodes[1].protocol.get_statistics().hosted_cell_count
+    };
+    run_phase(3, true, 1.0);
+    let moved_count = run_phase(1, false, 0.6);
+    assert!(moved_count > 0);
+    assert_eq!(run_phase(5, false, 0.6), moved_count);
+    assert_eq!(run_phase(25, false, 0.2), 0);
+}
+
+#[test]
+fn only_a_node_with_spare_cpu_takes_the_cells_of_a_congested_one() {
+    let mut cluster = create_loaded_cluster();
+    cluster.nodes[0].environment.is_congested = true;
+    cluster.nodes[1].environment.utilization = 0.6;
+    run_load(&mut cluster, 4, 2);
+    let [busy_count, idle_count] =
+        [1, 2].map(|index| cluster.nodes[index].protocol.get_statistics().hosted_cell_count);
+    assert!(busy_count == 0 && idle_count > 0, "they host {busy_count} and {idle_count} cells");
+}
+
+#[test]
 fn nothing_moves_after_brief_congestion_at_a_low_rate_or_between_congested_nodes() {
     for (congested_count, seconds, interval_ms) in [(1, 1, 2), (1, 6, 20), (5, 6, 2)] {
         let mut cluster = create_loaded_cluster();

@@ -372,6 +372,10 @@ impl HealthMonitor {
                 .is_some_and(|median| self.utilization.rate > median + SLOWER_UTILIZATION_MARGIN)
     }
 
+    pub fn get_utilization(&self) -> f32 {
+        self.utilization.rate
+    }
+
     pub fn get_cause(&self) -> Option<DegradationCause> {
         self.verdict.get_cause()
     }
