@@ -210,7 +210,7 @@ impl EventLoop {
         self.dispatch_events();
         self.deliver_updates(batch_time);
         self.runtime.set_link_saturation(port.was_recently_saturated(now));
-        self.pause_policy.schedule_pause(batch_time, now, port);
+        self.pause_policy.schedule_pause(batch_time, now, port, self.runtime.get_utilization());
         if has_more_requests || has_more_datagrams || self.is_stopped() {
             return Poll::Ready(());
         }

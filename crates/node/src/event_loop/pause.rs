@@ -21,6 +21,9 @@ const MAX_PAUSE: Duration = Duration::from_millis(10);
 const BUSY_RECORD_RATE: f32 = 1200.0;
 /// It must stay well below the queue delay that counts as congestion.
 const BUSY_PAUSE: Duration = Duration::from_millis(15);
+/// Below this utilization that pause is shorter in proportion, down to [`MAX_PAUSE`]. That takes a tenth
+/// more CPU, and about 13 ms off each write. See journal/wake-ups-and-copies.md.
+const BUSY_UTILIZATION: f32 = 0.35;
 /// A shorter pause costs more than it saves.
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 /// With a faster disk, such as an SSD, pauses would dominate the latency of a write.
@@ -78,6 +81,10 @@ impl WakeConditions {
     }
 }
 
+fn compute_busy_pause(utilization: f32) -> Duration {
+    BUSY_PAUSE.mul_f32(utilization / BUSY_UTILIZATION).clamp(MAX_PAUSE, BUSY_PAUSE)
+}
+
 impl PausePolicy {
     pub fn record_sync(&mut self, now: Timestamp, position: LogPosition, duration: Duration) {
         let record_count = position - self.synced_position.replace(position).unwrap_or(position);
@@ -96,7 +103,13 @@ impl PausePolicy {
     }
 
     /// Schedules a pause from `start_time`, unless an earlier iteration of this wake-up has done so.
-    pub fn schedule_pause(&self, start_time: Instant, now: Timestamp, port: &DatagramPort) {
+    pub fn schedule_pause(
+        &self,
+        start_time: Instant,
+        now: Timestamp,
+        port: &DatagramPort,
+        utilization: f32,
+    ) {
         let link_pause = port.was_recently_saturated(now).then_some(MAX_PAUSE);
         // With unsent datagrams, a pause would leave a fast link idle.
         let pause = link_pause.or(self.compute_pause(now)).filter(|_| !port.has_unsent_datagrams());
@@ -104,6 +117,7 @@ impl PausePolicy {
         conditions.ignores_loads.store(is_busy, Ordering::Relaxed);
         // A fast disk would end each pause at once.
         conditions.ignores_syncs.store(is_busy || !self.has_slow_disk(), Ordering::Relaxed);
+        let pause = if is_busy { Some(compute_busy_pause(utilization)) } else { pause };
         PAUSE_END.set(pause.map(|pause| PAUSE_END.get().unwrap_or(start_time + pause)));
     }
 
@@ -141,6 +155,13 @@ mod tests {
     fn pause_grows_with_the_load_on_a_slow_disk() {
         assert_eq!([9, 1000].map(|count| compute_pause_ms(12, 12, count)), [Some(3), Some(15)]);
         assert_eq!([9, 55].map(|count| compute_pause_ms(12, 50, count)), [Some(10); 2]);
+    }
+
+    #[test]
+    fn busy_node_with_spare_cpu_wakes_sooner() {
+        let pauses_ms =
+            [0.0, 0.3, 0.9].map(|utilization| compute_busy_pause(utilization).as_millis());
+        assert_eq!(pauses_ms, [10, 12, 15]);
     }
 
     #[test]

@@ -464,9 +464,9 @@ impl Replica {
         }
         let members = self.record.config().members.iter().copied();
         // After an outage the members become ready in any order, and the cell would visit several.
-        let preferred = members.clone().find(|&member| {
-            context.is_willing_to_host(member) && !context.is_suspected(member)
-        });
+        let preferred = members
+            .clone()
+            .find(|&member| context.is_willing_to_host(member) && !context.is_suspected(member));
         members.filter(|&member| may_rank_worse || Some(member) == preferred).find(|&member| {
             let is_willing = if is_draining {
                 context.is_willing_to_host(member)

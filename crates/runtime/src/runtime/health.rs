@@ -14,6 +14,11 @@ impl<E: Engine> Runtime<E> {
         self.context.health.record_cpu_times(self.context.local.now, times);
     }
 
+    /// Returns the recent share of the time in which the event loop has run or waited for a CPU.
+    pub fn get_utilization(&self) -> f32 {
+        self.context.health.get_utilization()
+    }
+
     /// Returns the time of the next probe.
     pub(super) fn advance_health(&mut self) -> Option<Timestamp> {
         let is_writing_files = self.is_writing_files();
