@@ -33,9 +33,11 @@ const MIN_CONGESTION_RATE: MessageRate = 200;
 const MIN_SLOWER_RATE: MessageRate = 10;
 /// The gap below 100 is the hysteresis that prevents oscillation.
 const USABLE_CAPACITY_PERCENT: MessageRate = 85;
-/// Below this utilization a node has spare CPU. It is well below that at which a node is slower than its peers.
-const SPARE_UTILIZATION: f32 = 0.5;
-/// In each pass, a limited node's rate grows by this multiple of its spare utilization.
+/// Below this utilization a node has spare CPU. A node is slower than its peers only from 0.7 on.
+const SPARE_UTILIZATION: f32 = 0.6;
+/// A limited node's rate grows up to this utilization. The lower value allows for its delayed measurement.
+const GROWTH_UTILIZATION: f32 = 0.5;
+/// In each pass, a limited node's rate grows by this multiple of its distance from that utilization.
 const GROWTH_PER_SPARE_UTILIZATION: f32 = 0.125;
 /// A lower rate grows as this one does.
 const MIN_GROWING_RATE: MessageRate = 100;
@@ -88,8 +90,7 @@ pub(crate) struct HostBalancer {
     is_slower: bool,
     /// True if the node has had no spare CPU at some time during this congestion.
     is_cpu_bound: bool,
-    /// How far the utilization is below [`SPARE_UTILIZATION`].
-    spare_utilization: f32,
+    utilization: f32,
     /// False if `congested_since` is set only because the node is slower.
     is_congested: bool,
     /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
@@ -123,9 +124,9 @@ impl HostBalancer {
         self.is_slower = is_slower || (self.is_slower && is_congested);
         self.congested_since =
             (is_congested || is_slower).then(|| self.congested_since.unwrap_or(now));
-        self.spare_utilization = SPARE_UTILIZATION - utilization;
+        self.utilization = utilization;
         self.is_cpu_bound =
-            self.congested_since.is_some() && (self.is_cpu_bound || self.spare_utilization < 0.0);
+            self.congested_since.is_some() && (self.is_cpu_bound || !self.has_spare_cpu());
     }
 
     /// Takes the node's total `message_count`, and returns the cells to hand over in the new pass.
@@ -187,7 +188,7 @@ impl HostBalancer {
         let limit = match (self.congested_since, self.capacity) {
             _ if self.dedicated_until.is_some() => 0,
             _ if is_hot && self.pass_started_at < self.hosts_hot_cell_until => 0,
-            _ if !is_hot && !is_preferred && self.spare_utilization < 0.0 => 0,
+            _ if !is_hot && !is_preferred && !self.has_spare_cpu() => 0,
             (None, None) => MessageRate::MAX,
             (None, Some(capacity))
                 if !is_preferred
@@ -243,6 +244,10 @@ impl HostBalancer {
         hot_cells.into_iter().min()
     }
 
+    fn has_spare_cpu(&self) -> bool {
+        self.utilization < SPARE_UTILIZATION
+    }
+
     fn get_min_congestion_rate(&self) -> MessageRate {
         if self.is_slower { MIN_SLOWER_RATE } else { MIN_CONGESTION_RATE }
     }
@@ -251,8 +256,8 @@ impl HostBalancer {
     /// every node would soon have one, and a congested node could hand over nothing.
     fn follow_spare_cpu(&mut self) {
         if let Some(capacity) = self.capacity.as_mut().filter(|capacity| capacity.is_cpu_bound) {
-            capacity.usable_rate = if self.spare_utilization > 0.0 {
-                let factor = self.spare_utilization * GROWTH_PER_SPARE_UTILIZATION;
+            capacity.usable_rate = if self.utilization < GROWTH_UTILIZATION {
+                let factor = (GROWTH_UTILIZATION - self.utilization) * GROWTH_PER_SPARE_UTILIZATION;
                 let growth = self.reserved_rate.max(MIN_GROWING_RATE) as f32 * factor;
                 capacity.usable_rate.saturating_add(growth as MessageRate)
             } else {

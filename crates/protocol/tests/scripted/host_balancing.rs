@@ -74,9 +74,9 @@ fn cells_return_under_the_same_load_once_the_cpu_is_no_longer_the_limit() {
         cluster.nodes[1].protocol.get_statistics().hosted_cell_count
     };
     run_phase(3, true, 1.0);
-    let moved_count = run_phase(1, false, 0.6);
+    let moved_count = run_phase(1, false, 0.65);
     assert!(moved_count > 0);
-    assert_eq!(run_phase(5, false, 0.6), moved_count);
+    assert_eq!(run_phase(5, false, 0.65), moved_count);
     assert_eq!(run_phase(25, false, 0.2), 0);
 }
 
@@ -84,7 +84,7 @@ fn cells_return_under_the_same_load_once_the_cpu_is_no_longer_the_limit() {
 fn only_a_node_with_spare_cpu_takes_the_cells_of_a_congested_one() {
     let mut cluster = create_loaded_cluster();
     cluster.nodes[0].environment.is_congested = true;
-    cluster.nodes[1].environment.utilization = 0.6;
+    cluster.nodes[1].environment.utilization = 0.65;
     run_load(&mut cluster, 4, 2);
     let [busy_count, idle_count] =
         [1, 2].map(|index| cluster.nodes[index].protocol.get_statistics().hosted_cell_count);
