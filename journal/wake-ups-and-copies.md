@@ -57,3 +57,30 @@ Lateness followed the VMs more than any variant, so only the costs can be compar
 
 - **Pure TCP acknowledgements are not worth removing.** Linux acknowledges every second small segment whatever the socket's mode, and the option saved 0.07 packets of the expected 0.3.
 - **A copy of the slowest tenth gained nothing:** 7.5 against 6.8% late, 6.3 against 5.8, and 18.2 against 16.0. Where latency is low, the usual timeout is early enough; where it is high, the copy is too late.
+
+## 180,000/s, with CPU to spare
+
+The boards used 70 to 79% of their quota. The turns lasted 4 s, and each variant had nine.
+
+| Variant | Late, %: mean; median turn | p50, ms | % of the quota |
+| --- | --- | --- | --- |
+| Pause of 15 ms | 0.79; 0.51 | 97 | 70 |
+| The first timeout is not scaled by the pings' round trip | 0.77; 0.48 | 96 | 71 |
+| It also has 1.5 deviations instead of 3 | 0.67; 0.44 | 97 | 71 |
+| Unscaled, and the window never shrinks | 0.71; 0.35 | 96 | 74 |
+| Pause of 10 ms | 0.32; 0.31 | 82 | 76 |
+| Pause of 10 ms, 1.5 deviations | 0.52; 0.34 | 85 | 79 |
+
+## Decision
+
+A busy node pauses for 10 ms while its event loop's utilization is under a quarter, and for 15 ms from 35% on. The timeouts and the window stay as they were.
+
+At the usual load the pause stays at 10 ms. In one run of 70 s each, 15 ms lowered the CPU from 23 to 21% of the quota, but 0.82% were late instead of 0.76%, where 0.8% is the limit.
+Of the relay commands, 0.83 and 0.66% arrived 150 to 250 ms after the device's publish, and another 0.67% later. The latter are as many as the devices repeat after 200 ms. So from a reading's arrival
+at its ingress the p99 is under 150 ms. That is an inference, because no trace follows a command.
+
+## Does a slow host hold back messages for healthy ones?
+
+Not their execution. In two runs at 204,000/s with slow VMs, an ingress's window was full in 0.2 to 2.2% of its intervals, and a third of its hosts were congested in at most 0.3%.
+But MQTT requires PUBACKs in the order of the publishes, so they wait for up to 1 s behind a slow one. A device has 5.6 cells. While the 5% of the boards on one VM were slow, 10 to 16% of the
+messages of the devices on every other VM were late. One saturated host among 300 therefore makes up to 2% late, and only [moving its cells](host-balancing.md) helps.
