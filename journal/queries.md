@@ -1,0 +1,70 @@
+# Queries across cells
+
+## Problem
+
+"Which of 50,000 beds have a pH above 6.5?" took one call per cell. Each call runs a handler, wakes five packed replicas, loads the
+value into the cache, and has its own confirmation round. The target is 2 s on 300 boards at the usual load, with nothing late.
+
+The limit: a board hosts 167 beds. Loading all of them at 64 KiB from a class A1 card takes 167 × 3.4 ms = 0.57 s. The ingress receives
+300 reports of about 400 bytes, which is 0.1 s of its link.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by the arithmetic given here.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Which cells exist? | The directory | 256 reads and about 1 MB of names through one link, for each query |
+| | Each replica reports its ID | 250,000 × 8 bytes: 1.6 s of the ingress's link |
+| | Followers remember the claims that they have voted on, and report the rest | A host needs only two votes, so on a lossy link some follower lacks a claim in nearly every query, and reports about 110 cells that are then woken |
+| | Followers return their unclaimed cells with their votes | Wrong: during a handover, a follower can presume the other host at each of the two rounds, and so report the cell to neither |
+| | **Digests by pair of host and follower** | About 14 digests per report, and no second round while nothing moves. Each digest is from one scan, so no race hides a cell. |
+| Confirmation | The host's `Confirm` round | It wakes the host and all followers |
+| | **One list of ballots per peer** | The same rule, on a temporary copy of a packed header |
+| Cold values | Through the cache | Evicts the busy ones |
+| | **A load that the reader drops** | For a paged value, one page into a copy of the table |
+| Order of pages | By name | Under a `--node` rule, consecutive names share a host, so a page would be one host's share |
+| | **By cell ID** | Each host returns its share and a margin. The clients sort. |
+
+`is_complete` uses a majority, not a whole replica set: a creation, or the write after a deletion, needs only a majority.
+
+## Measurements
+
+36 boards with cards, 6,000 beds, 1,200 messages/s, 20 s, `quick` profile, on 6 reserved cores of a loaded machine; one run each. The first
+seven rows precede the pacing of the requests. docs/queries.md has the later figures.
+
+| Values | Queries | Time of one | Late | CPU, % of a core |
+| --- | --- | --- | --- | --- |
+| In memory | 0 | | 0.68% | 5.0 |
+| In memory | 100 in a row | 0.1 s (74), 0.2 s (25), 0.3 s (1) | 0.65% | 5.9 |
+| Cache of 1 MiB | 0 | | 0.60% | 4.8 |
+| Cache of 1 MiB | 20 | 0.1 to 0.2 s, once 1.1 s | 0.67% | 4.9 |
+| 64 KiB, no cache | 0 | | 0.56% | 5.9 |
+| 64 KiB, no cache | 20 | 0.3 to 0.7 s | 0.74% | 9.0 |
+| 333 idle cells of 64 KiB per board, default cache, 24 boards | 3 | 0.1 s | 0.72% | 5.5 |
+
+The query of 1.1 s was not examined.
+
+Wrong guess: that a small cache makes values cold. With 1 MiB, and with 21 MB of hosted state behind 8 MiB, the times were the warm ones,
+probably because paging keeps the small keys. Without any cache, the page cache still served most loads: the first query of
+`query-cold.toml` read about 71 MB of its 393 MB from the cards. No run had every value on the card only.
+
+All hosts were first asked at once. With full pages, 300 replies are up to 700 KB into a link with 125 KB of queue. A window of 64 calls
+would multiply the time of a cold query by five, so the starts are paced instead. That is by arithmetic: 36 boards cannot show the
+overflow. There it costs about 0.1 s.
+
+## Expected on 300 boards
+
+The work per board is the same. Pacing spreads the starts over 0.6 s with pages of 10,000, and over 0.25 s with the default page. So a
+selective query should take about 0.8 s warm, and about 1.5 s with every value on the card. A result with all 50,000 rows needs five or
+six pages and misses 2 s. Unknown: the ingress's CPU for 300 replies, and for handshakes with peers that it has no session with.
+`scenarios/query.toml` and `query-cold.toml` are that run.
+
+## What remains
+
+- The rounds between nodes run only in real-process tests. The scripted tests cover one host's readings and their confirmation, and the simulator has no query.
+- A cell without a host could be missed if all its replicas were replaced between the scans of two nodes, which takes three moves within one request.
+- Each page scans all of a node's replicas from its cursor on, in steps of 256. With 100,000 replicas per node, paging through a large result repeats that often.
+- The single reads of cells without a host fetch the whole entry, 64 at a time, outside any memory budget. Cells without a majority occupy those slots until they fail, so with many of them, some available cells count as unavailable.
+- A pattern stream with `current=true` reads each cell as MQTT does, which wakes it and caches its value.
+- The dashboard has no table of a query's result.
