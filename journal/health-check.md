@@ -16,7 +16,7 @@ The manual said that fewer than half of the members can be degraded. Four of sev
 
 This was measured in the simulator, with 7 boards at 33 messages/s each, and not traced. A longer route [no longer counts as congestion](congestion-control.md#delay-that-is-no-queue-and-calls-that-timed-out).
 
-- **Extreme degradations exceed the 5 s.** With a delay of 1 to 1.5 s, 32 or 64 kbit/s, or a fifteenth or a thirtieth of the CPU on one board, up to 20 of about 2,300 calls
+- **Extreme degradations exceeded the 5 s,** which [has since been fixed](bad-hour.md#extreme-degradations). With a delay of 1 to 1.5 s, 32 or 64 kbit/s, or a fifteenth or a thirtieth of the CPU on one board, up to 20 of about 2,300 calls
   were late from 5 to 15 s after the onset, and up to 4 failed. The verdict took up to 5.4 s for the delay, 7.3 s at 32 kbit/s, and 8.5 s at a thirtieth of the CPU. Afterwards at most one call was late.
 
 By reading only: a drained or decommissioning node publishes no verdict, so it can be a proxy or relay while it is degraded. A hot cell with such a follower at 25% loss had no late call.
@@ -45,6 +45,8 @@ That is the time until a majority had a new version, which a takeover can also c
 Not tested: more than 28 boards, a subscriber that has fallen behind, the dashboard, and an outgoing link that TCP clients fill.
 
 ## Changed tests
+
+The four that asked less have since become [stricter](bad-hour.md#the-stricter-tests).
 
 | Test | Finding |
 | --- | --- |

@@ -40,7 +40,7 @@ The mean changes are -1% and 0% for the first step, and -2% and -4% for the seco
 ## Decision
 
 The first step and the open file stay, because they only remove work. The slower visits were removed by the commit "Visit settled replicas at the previous rate again".
-With them, a cell of the simulator's `fault_32_partition_costs_fewer_messages_than_service_and_heals` answered after 35 s. It passes without them, on a later base; the cause was not examined.
+With them, a cell of the simulator's `fault_32_partition_costs_fewer_messages_than_service_and_heals` answered after 35 s. It passes without them, on a later base; the cause was [not the visits](bad-hour.md#the-cell-that-answered-after-35-s).
 
 ## What stands in the way
 

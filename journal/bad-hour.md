@@ -1,0 +1,130 @@
+# Why messages are late in target C, and after outages
+
+## Question for several machines
+
+Target C missed its limit on 300 boards and nearly held on 36. Which messages are late at full size, and why? One machine cannot run 300 boards.
+
+## Method
+
+A temporary build logged every late publish at its device, every request of over 150 ms at its ingress with each copy and reply, every request that a replica held for as long, and every takeover.
+A script joined them. A publish whose PUBACK arrived together with an earlier late one of its device counts toward that one's cause. One without a slow request at its ingress counts as lost by TCP.
+
+All runs are `target-c.toml` for 270 s on twenty 8-core VMs, with the peak from 60 to 120 s, a strip down from 90 to 130 s, and a grace period of 60 s. The builds are optimized, without LTO or a profile.
+
+## Runs
+
+**Target C is not held.** One run per row. The first has its own VMs, and the others share theirs. The VMs' time for a fixed task differed threefold, and the worst one had 30 to 41% steal time.
+
+| Build | Windows held, of 241 | Worst window, % | Degraded hosts on time, of 49 | Slowest verdict on a lossy, late or slow link | Worst failover, s | Five voters after, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| b65e81f | 137 | 2.6 | 48 | 39 s; none for two boards | 3.3 | Over 120 |
+| b65e81f | 68 | 2.9 | 45 | 61 s | 3.9 | 32 |
+| With these changes, and the copy after a lost ping | 72 | 5.5 | 45 | 3.4 s | 3.7 | 23 |
+
+The third build also had the deferred reads that are listed under "What failed". It had neither the later savings of CPU time nor the balancer's recovering capacity.
+
+Late messages outside the exempt periods, in % of about 9.9 million. Each cause includes the publishes that waited behind it on their connections.
+
+| Cause | First run | Third run |
+| --- | --- | --- |
+| The device's TCP repeats a lost publish after 200 ms | 0.50 | 0.60 |
+| The same or a busy ingress, together with a slow request | 0.06 | 0.27 |
+| The host held it for over 150 ms | 0.13 | 0.45 |
+| The path through a proxy, all of the hottest cell | 0.06 | 0.15 |
+| One lost request or reply | 0.14 | 0.08 |
+| A device's window was full, so it discarded the reading | Under 0.01 | 0.16 |
+
+- **TCP alone takes half of the allowed 1%,** in every window. A node cannot shorten a device's timeout.
+- **The hottest cell decides the worst windows.** It gets 1,200 messages/s, and 2,400 at the peak. In the third run its host was on the VM with the most steal time, at 60 to 70% of its quota before the peak
+  and at times 97% during it. That host had 45% of all late messages. The testbed also puts all devices of that cell on one VM, which was the slowest, and two ingresses carry about 40% of them.
+- **In b65e81f that host gave away all of its 830 cells** at 110 a second while it was saturated, although most were idle. It now offers only those that had a message.
+- **Lossy hosts no longer matter.** After their first 5 s, 1.1% of their cells' messages were late, against 10 and 30% before. Two boards with a quarter of the CPU and one with stalls had 6 to 9%.
+
+## Where the time goes
+
+The third run answered 9.8 million messages in 270 s, at 707 µs, 1,107 sent bytes and 7.7 packets each. The highest median of any machine was 115 ms.
+
+| Resource | Mean use, % | Least time, s | Half of the boards, first; last minute | 90% | The last |
+| --- | --- | --- | --- | --- | --- |
+| Computing, of the quota | 44 | 118 | 36; 37 | 54; 56 | 81; 80 |
+| Of that, the main thread | | | 29; 30 | 44; 46 | 63; 69 |
+| Of that, the script | | | 3; 3 | 5; 6 | 10; 11 |
+| Sending, of the link | 13 | 34 | 9; 10 | 14; 15 | 27; 27 |
+| Receiving, of the link | 13 | 35 | 9; 10 | 14; 15 | 28; 30 |
+| Card busy | 8 | 21 | 7; 6 | 7; 7 | 29; 32 |
+| Periods of 10 ms that exhausted the quota | | | 1; 1 | 5; 7 | 45; 27 |
+| Syncing, summed over threads | | | 31; 30 | 33; 33 | 197; 182 |
+
+The least time is the mean use times the duration. Most boards wait for input. The last ones are degraded, on slow VMs, or the hottest cell's host, proxies and ingresses.
+
+| From s | 0 | 30 | 60 | 90 | 120 | 150 | 180 | 210 | 240 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Late, %, first run | 0.75 | 0.80 | 2.16 | 1.35 | 1.45 | 0.85 | 0.91 | 0.79 | 0.84 |
+| Late, %, third run | 1.06 | 0.76 | 3.67 | 3.94 | 1.63 | 1.17 | 0.81 | 1.14 | 1.65 |
+| CPU, % of the quota | 39 | 38 | 50 | 56 | 46 | 45 | 40 | 39 | 40 |
+
+Under a quota, the utilization is not linear. It was 0.18 at 55% of the quota, 0.34 at 75%, 0.5 at 85% and 0.84 at 95%. So a board there counts as slower only from about 90% on.
+
+## Heals and blackouts
+
+**The targets of 2.5 and 3 s are not met.** `device-site.toml` on 300 boards, one run each, in seconds:
+
+| Scenario | Build | Median | p99 | Worst |
+| --- | --- | --- | --- | --- |
+| Three-way partition | b65e81f | 1.33 | 2.94 | 4.50 |
+| | With these changes, on other VMs | 1.46 | 3.58 | 4.67 |
+| | With deferred reads too | 1.38 | 2.88 | 6.28 |
+| Blackout | b65e81f | 1.16 | 3.86 | 4.66 |
+| | With these changes and deferred reads, on the other VMs | 2.17 | 44.6 | Over 60 |
+| | With these changes alone, on those VMs 18 minutes later | 1.37 | 4.15 | 6.40 |
+
+- **After a heal, the last calls wait for 2 to 2.5 s in the window of a few ingresses,** most of them on the slowest VM. A board then completes about 700 slow requests in 4 s:
+  a read for each subscription, 170 scans and 60 writes of session records, MQTT's reads that confirm the catalog, and the backlog. Under a fifth are the measured calls. Less of that work is the likely cure.
+- **The first cells after a blackout wait for the rollback check,** whose 2.4 s leave 0.6 s of the target.
+- **The blackout of over 60 s** came from four boards that had booted early on a VM that was over four times slower than the best. They stayed at their quota until the traffic ended, and refused calls. One had accepted over 240 devices.
+  No board had a verdict. Nothing moves devices off such a board. That VM was fast again in the next run, so it is not known whether the deferred reads had a part.
+
+## Wrong verdicts
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| A busy successor declared `slow_link` | A probe's round trip had the times of the event loop. Its answer arrives just after a batch has begun, so it waits longer than the mean input that was subtracted. The simulator shows it with handlers of 5 to 10 ms. | The probe has the time of its transmission and of the answer's arrival, and the peer subtracts how long it held it. An answer that was quick by that measure withdraws its timeout. |
+| A busy successor declared `pauses` | Its usual CPU use had followed its load. | A stopped process is not runnable, so a utilization of 80% explains a pause. |
+| A board with 40% loss had no verdict for 24 to 39 s | Three delayed paths explained any loss, and some of 299 always are. | Only its own probes' queue, with more traffic than its peers, explains it. |
+| A very slow board had no verdict | It had lost its peers, and then counted as half of the swarm. Their reports waited behind its other inputs. | Peers that only it has lost count as live. Reports are requested at the first late slot. |
+
+## Extreme degradations
+
+The verdict was not the main cause of the calls that failed for 5 s.
+
+- Gossip reports such a board as down, again and again, and that status hid its verdict. An ingress that had just had an answer from it took it for a host that had returned.
+- A request's timeout grew to 2.4 s with the board's round trip. It then paused for the board's congestion, without looking for another destination. It now looks every 400 ms, and leaves a degraded node at once.
+- With a delay of 1 to 1.5 s, the verdict takes as long to spread. A peer whose pongs alone take over a second now counts as degraded. Without that, the board kept a cell at 5 s in two of six seeds.
+
+## What failed
+
+- **The shortest round trip of each 250 ms** instead of the mean, to tell a service time from a queue. Congestion control keeps the queue of a link of 224 kbit/s short, so that link was never marked.
+- **A verdict after 1.25 s for a severe delay** (the commit "Tell a busy board from a degraded one, and leave an extreme one in time"). It marked one of seven equally slow disks, and boards beyond a full uplink in two of three seeds.
+  The extreme cases pass without it. Short stalls of a machine would also have moved more cells.
+- **Without the rule of three delayed paths,** a board beyond a full uplink was marked in one of six seeds, because its probes kept finding far peers in the gaps of the queue. They now prefer paths without one.
+- **Deferring subscriptions' reads after a heal,** behind the calls, and not counting resumed requests toward their sender's usage. One run each showed no gain beyond the spread, so it was never committed.
+- **Handing over half as much again in each pass** took all 28 cells from a board that was only slower, because its utilization lags by a second.
+
+## The cell that answered after 35 s
+
+No recovery depended on the visits of maintenance. The probe of `fault_32` was refused as `overloaded` 1.5 s after the heal, and the test does not repeat it. The next request to that cell was the final read,
+which slower visits postponed. It happened in three of eight seeds with slow visits, and later also with the usual ones. The host was overloaded, and the backlog of other ingresses had put the cell above its share.
+For the 2.5 s after many peers have returned, an ingress now repeats its only request to a cell instead of passing the refusal on.
+
+## The stricter tests
+
+| Test | It now requires |
+| --- | --- |
+| `timer_of_an_idle_cell_is_on_time` | That a majority has stored the firing within 250 ms, for timers that are due 5 and 15 s after the onset. A takeover does not satisfy it. |
+| `check_host` | No activation after 5 s, also with a slow CPU. It also runs with a thirtieth of the CPU, 32 kbit/s, and a delay of 1 to 1.5 s, as do the tests of followers, successors and timers. |
+| `slower_board_sheds_some_cells_before_it_is_congested` | That cells leave before the board sheds load, that a third stays, that none moves twice, and that no call fails. A board that the slowdown saturates does not meet this, and keeps the earlier test. |
+| `uplink::recovers_from_a_blackout` | 95% of the capacity in each second with a backlog, where an election counts as a write |
+| `cells_of_100_boards_answer_within_5_s_of_their_majority` | The same as before, and it is no longer ignored. Listing replicas had taken over half of its time. Its longest wait was 3.1 s. |
+
+Writes alone do not reach 95% of the uplink's capacity 5 s after a blackout. Each of the 1,400 cells needs an election, and those take more bytes than the 20% that the load leaves in 5 s.
+Two seeds had 486 and 499 writes in a second with a backlog, against the 546 required. Only a cheaper election would change that, for example without the pre-vote.
