@@ -68,6 +68,5 @@ bare majority. So a pong says whether its sender is full, and such a node joins 
 - Target B with rules is not held after the strip loss on 24 boards, in a build without LTO, PGO or the later work on the device path, and has not been run at full size. At 1,200/s per board the main thread is the limit; the links are a third full.
 - The Rust client predicts a cell's host without the rules. Its first call of a ruled cell takes a further hop, and it then uses the host that answered.
 - A cell that has not moved yet is found through the directory, unless the ingress has a route. Asking the previous rules' target would save that read.
-- A `--node` cell leaves its zone when its board's record expires, after 7 days. Keeping the zone of expired members would prevent that.
 - A rule is not checked against the memory of its zone in advance, and `decommission` does not warn that it weakens a zone; `doctor` reports both afterwards.
 - The dashboard shows neither zones nor rules.

@@ -149,6 +149,11 @@ pub trait Environment: Engine {
     /// Returns the target of `cell`, which is shorter than the replica count if members are too few.
     fn select_replicas(&self, cell: &CellName) -> ReplicaSet;
 
+    /// The same for an existing `cell`, whose config has `members`.
+    fn select_move_target(&self, cell: &CellName, _members: &[ReplicaId]) -> ReplicaSet {
+        self.select_replicas(cell)
+    }
+
     /// The same for a cell whose name is unknown. The result is empty if it depends on the name.
     fn select_replicas_by_id(&self, cell: CellId) -> ReplicaSet;
 

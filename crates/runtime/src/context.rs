@@ -315,7 +315,14 @@ impl<E: Engine> Environment for Context<E> {
 
     /// A partial member table gives no target, so that it neither places nor moves a cell.
     fn select_replicas(&self, cell: &CellName) -> ReplicaSet {
-        if self.has_member_table { self.membership.select_target(cell) } else { ReplicaSet::new() }
+        self.select_move_target(cell, &[])
+    }
+
+    fn select_move_target(&self, cell: &CellName, members: &[ReplicaId]) -> ReplicaSet {
+        match self.has_member_table {
+            true => self.membership.select_move_target(cell, members),
+            false => ReplicaSet::new(),
+        }
     }
 
     fn select_replicas_by_id(&self, cell: CellId) -> ReplicaSet {

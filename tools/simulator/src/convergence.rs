@@ -95,7 +95,8 @@ fn check_replicas(
         return Err("a cell does not have exactly one host");
     };
     let members = &header.config.members;
-    let is_target = |(node, _)| simulation.get_membership(node).select_target(cell) == *members;
+    let is_target =
+        |(node, _)| simulation.get_membership(node).select_move_target(cell, members) == *members;
     // A member that has restarted repeatedly stays `Starting` for minutes, and one that has relapsed `Degraded`.
     let status = simulation.get_membership(host).get_peer_status(members[0]);
     let is_host_preferred = get_replica_id(simulation, host) == members[0]

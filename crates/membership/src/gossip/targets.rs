@@ -1,11 +1,13 @@
 //! The targets that this node's members and placement rules give the cells.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellError, CellName, ErrorCode, ReplicaId, ReplicaSet};
 
 use super::Membership;
-use crate::{Placement, PlacementRules};
+use crate::{PlacementRules, Scope};
 
 impl Membership {
     pub fn get_placement_rules(&self) -> &Arc<PlacementRules> {
@@ -33,7 +35,12 @@ impl Membership {
 
     /// Returns the target of `cell` in order of host preference.
     pub fn select_target(&self, cell: &CellName) -> ReplicaSet {
-        match self.table.get_rules().select_scope(cell) {
+        self.select_move_target(cell, &[])
+    }
+
+    /// The same for an existing `cell`, whose config has `members`.
+    pub fn select_move_target(&self, cell: &CellName, members: &[ReplicaId]) -> ReplicaSet {
+        match self.select_scope(cell, members) {
             Some(scope) => self.table.get_rule_placement().select_in_scope(
                 self.get_placement(),
                 &scope,
@@ -43,14 +50,26 @@ impl Membership {
         }
     }
 
-    fn find_zone(&self, cell: &CellName) -> Option<&(String, Placement)> {
+    /// The record of a node expires with its zone label, so the cell of an unknown node keeps the zone
+    /// that has a majority of its `members`.
+    fn select_scope<'a>(
+        &'a self,
+        cell: &'a CellName,
+        members: &[ReplicaId],
+    ) -> Option<Scope<Cow<'a, str>>> {
         let scope = self.table.get_rules().select_scope(cell)?;
-        self.table.get_rule_placement().find_zone(&scope)
-    }
-
-    /// Returns the zone in which the rules keep `cell`, or `None` if it is placed site-wide.
-    pub fn get_cell_zone(&self, cell: &CellName) -> Option<&str> {
-        self.find_zone(cell).map(|(label, _)| label.as_str())
+        if matches!(scope, Scope::Zone(_))
+            || self.table.get_rule_placement().has_scope(&scope)
+            || is_mutation_active("expiry_leaves_zone")
+        {
+            return Some(scope);
+        }
+        let zones =
+            members.iter().filter_map(|&member| self.get_member(member)?.profile.zone.as_ref());
+        let has_majority = |zone: &&String| {
+            2 * zones.clone().filter(|other| other == zone).count() > members.len()
+        };
+        Some(zones.clone().find(has_majority).map_or(scope, |zone| Scope::Zone(zone.into())))
     }
 
     /// See [`Placement::count_misplaced_members`]. A member outside the zone of `cell` is misplaced.
@@ -64,8 +83,9 @@ impl Membership {
         if members.iter().all(|member| target.contains(member)) {
             return 0;
         }
-        let placement =
-            self.find_zone(cell).map_or(self.get_placement(), |(_, placement)| placement);
+        let scope = self.select_scope(cell, members);
+        let zone = scope.and_then(|scope| self.table.get_rule_placement().find_zone(&scope));
+        let placement = zone.map_or(self.get_placement(), |(_, placement)| placement);
         placement.count_misplaced_members(members, target)
     }
 

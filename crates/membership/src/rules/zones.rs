@@ -55,7 +55,7 @@ impl From<&Member> for ZoneMember {
     }
 }
 
-/// Equals [`crate::Membership::get_cell_zone`], for a caller that has only a copy of the `members`.
+/// Returns the zone that `rules` give `cell`, or `None` if they name none that has `members`.
 pub fn find_cell_zone(
     rules: &PlacementRules,
     members: &[Member],

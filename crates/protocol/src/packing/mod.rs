@@ -138,7 +138,7 @@ impl PackedReplica {
 
 /// True if the cell is off its target, and that target has the members for a step toward it.
 pub(crate) fn is_move_possible(context: &Context, cell: &CellName, config: &Config) -> bool {
-    let target = context.environment.select_replicas(cell);
+    let target = context.environment.select_move_target(cell, &config.members);
     let mut incoming = target.iter().filter(|&&member| !config.contains(member)).peekable();
     target != config.members
         && target.len() >= context.settings.replica_count

@@ -74,9 +74,9 @@ impl PackedSweep {
                 let index = SlotIndex { bucket: self.bucket_index, slot };
                 let mut replica = table.decode_entry(index).replica;
                 if has_new_placement {
-                    let target = context
-                        .environment
-                        .select_replicas(&table.decode_entry(index).decode_name());
+                    let name = table.decode_entry(index).decode_name();
+                    let target =
+                        context.environment.select_move_target(&name, &replica.config.members);
                     replica.is_on_target = target == replica.config.members;
                     table.get_slot_mut(index).flags.set_target_state(match replica.is_on_target {
                         true => TargetState::Reached,

@@ -5,7 +5,9 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Ballot, Config, PeerStatus, ReplicaId, ReplicaSet, Timestamp, ValueStatus};
+use cellswarm_types::{
+    Ballot, Config, PeerStatus, RecordHeader, ReplicaId, ReplicaSet, Timestamp, ValueStatus,
+};
 
 use super::reconfiguration::plan_next_config;
 use super::{CampaignReason, Replica, Role};
@@ -176,7 +178,8 @@ impl Replica {
                 let rate = context.node.balancer.compute_rate(message_count);
                 if self.maintenance.is_moving(context.now) {
                     // The answers arrive before `start_repair` needs them.
-                    let target = context.environment.select_replicas(&self.record.header().name);
+                    let RecordHeader { name, config, .. } = self.record.header();
+                    let target = context.environment.select_move_target(name, &config.members);
                     target
                         .iter()
                         .chain(&self.record.config().members)
@@ -227,7 +230,8 @@ impl Replica {
     }
 
     fn select_target(&self, context: &Context) -> ReplicaSet {
-        context.environment.select_replicas(&self.record.header().name)
+        let RecordHeader { name, config, .. } = self.record.header();
+        context.environment.select_move_target(name, &config.members)
     }
 
     fn compare_with_target(&mut self, context: &Context) {
@@ -553,7 +557,7 @@ impl Replica {
             return;
         }
         let name = &self.record.header().name;
-        let target = context.environment.select_replicas(name);
+        let target = context.environment.select_move_target(name, &config.members);
         if target.len() < context.settings.replica_count {
             return;
         }

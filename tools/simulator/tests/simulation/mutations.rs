@@ -48,7 +48,8 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 30] = [
 ];
 
 /// Each mutation with a scenario, and a part of the message with which it must fail.
-const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 7] = [
+const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 8] = [
+    ("expiry_leaves_zone", rules::cell_of_an_expired_node_stays_in_its_zone, "has left its zone"),
     ("eviction_leaves_zone", rules::eviction_keeps_cells_in_their_zone, "has left its zone"),
     ("move_by_older_rules", rules::nodes_with_older_rules_move_no_cell_back, "keeps moving"),
     (

@@ -202,6 +202,9 @@ fn cell_of_a_node_stays_in_its_zone_and_returns_to_that_node() {
             .iter()
             .all(|cell| simulation.get_replica(4, cell).is_some_and(|replica| replica.is_host))
     };
+    assert!(cells.iter().all(|cell| simulation.list_members(cell)[0] == 4));
+    // A follower that gets a repeated first request hosts the cell while the node is `Starting`.
+    simulation.run_for(6 * SECOND);
     assert!(is_hosted_by_node(&simulation));
     simulation.crash_node(4, Crash::PowerLoss);
     let other_nodes = Vec::from_iter(zone.iter().copied().filter(|&node| node != 4));
@@ -212,6 +215,40 @@ fn cell_of_a_node_stays_in_its_zone_and_returns_to_that_node() {
     assert!(
         is_hosted_by_node(&simulation) && find_cell_outside(&simulation, &cells, &zone).is_none()
     );
+}
+
+#[test]
+pub fn cell_of_an_expired_node_stays_in_its_zone() {
+    for (node_count, awake_replica_count) in [(15, 0), (21, 1000), (45, 0)] {
+        let mut simulation =
+            Simulation::new(Parameters { awake_replica_count, ..create_parameters(node_count) });
+        let (cells, mut zone) = (list_cells("node-4", 10), simulation.list_zone_nodes(1));
+        let replica = simulation.get_membership(4).get_local_member().profile.replica;
+        simulation.set_rules(&[("kv/{board}_*", Scope::Node("{board}"))]);
+        call_cells(&mut simulation, 0, &cells, 1);
+        simulation.crash_node(4, Crash::PowerLoss);
+        zone.retain(|&node| node != 4);
+        simulation.run_for(20 * SECOND);
+        for node in simulation.list_nodes() {
+            simulation.skew_clock(node, 8 * 24 * 3600 * SECOND, 100);
+        }
+        simulation.run_for(60 * SECOND);
+        assert!(simulation.get_membership(0).get_member(replica).is_none());
+        for cell in &cells {
+            let members = simulation.list_members(cell);
+            let inside_count = members.iter().filter(|node| zone.contains(node)).count();
+            assert_eq!(inside_count, zone.len().min(5), "{cell} has left its zone: {members:?}");
+        }
+
+        // A restarted ingress finds them without the directory.
+        let epoch_sum = sum_epochs(&simulation, &cells);
+        isolate_nodes(&mut simulation, &zone);
+        simulation.crash_node(zone[0], Crash::PowerLoss);
+        simulation.start_node(zone[0]);
+        simulation.run_for(20 * SECOND);
+        call_cells(&mut simulation, zone[0], &cells, 2);
+        assert_eq!(sum_epochs(&simulation, &cells), epoch_sum);
+    }
 }
 
 #[test]
