@@ -235,10 +235,7 @@ impl Delivery {
         let limit = free_count.min(MAX_EXCHANGE_COUNT / divisor);
         let mut packet_id = None;
         if qos == Qos::ExactlyOnce && limit > 0 && !is_shared {
-            if self.load.exchange_count >= limit
-                || self.load.total_exchange_count + abandoned_count
-                    >= self.settings.exchange_capacity
-            {
+            if self.load.exchange_count >= limit || !self.has_exchange_capacity() {
                 return;
             } else if !entry.is_tracked {
                 let mut ids = std::iter::repeat_with(|| self.packet_ids.allocate_id());
@@ -354,6 +351,19 @@ impl Delivery {
         (entry.message.event.payload, entry.message.event.fallback) = (Bytes::new(), None);
     }
 
+    fn has_exchange_capacity(&self) -> bool {
+        self.load.total_exchange_count + self.packet_ids.count_abandoned()
+            < self.settings.exchange_capacity
+    }
+
+    /// False if the unsent command of `entry` waits only for its filters or for its own cell.
+    fn is_blocked_by_window(&self, entry: &Entry) -> bool {
+        let needs_exchange = entry.stage == Stage::Queued && entry.message.qos == Qos::ExactlyOnce;
+        entry.stage != Stage::Withheld
+            && (!self.has_free_window(&entry.message)
+                || (needs_exchange && !self.has_exchange_capacity()))
+    }
+
     /// Ends the wait of a value for an earlier command whose client or cell does not answer.
     fn limit_value_wait(
         &mut self,
@@ -386,6 +396,9 @@ impl Delivery {
                 Some(time) => time.max(value_time) + ANSWER_TIMEOUT,
                 // The exchanges of another cell, which has no majority, fill the client's window.
                 None if self.load.has_stalled_exchange && entry.stage <= Stage::Prepared => {
+                    if !self.is_blocked_by_window(entry) {
+                        break;
+                    }
                     queue.progress_time.max(value_time + MAX_DELAY) + MIN_VALUE_WAIT
                 }
                 None => continue,
