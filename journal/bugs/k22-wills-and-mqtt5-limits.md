@@ -22,7 +22,7 @@ fixed header.
 
 ## Fix
 
-Such a DISCONNECT goes to the node's disk after 250 ms, and is kept beside a later connection until the record has
+Such a DISCONNECT goes to the node's disk after 250 ms, or at a minority at once and before the socket closes. It is kept beside a later connection until the record has
 it. The node also announces it to all live nodes, so it survives the node's failure.
 
 The other nodes get the same messages whether a node fails just before a DISCONNECT, or is cut off or fails just after it. In the first execution

@@ -10,6 +10,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cellswarm_types::{CellError, ErrorCode};
+use futures_util::FutureExt;
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -96,19 +97,27 @@ impl Termination {
         reason: Option<CloseReason>,
     ) {
         let (session, is_claimed) = (link.session.clone(), link.record.is_claimed());
-        let store_discard = async {
-            if self.has_declared_will && self.will.is_none() {
-                if is_claimed {
-                    sleep(LOCAL_DISCARD_DELAY).await;
+        let is_discarded = self.has_declared_will && self.will.is_none();
+        // A minority expects no answer from the record, and closes the socket after its own write.
+        let is_urgent = is_discarded && session.server.control.node().may_be_isolated();
+        let mut store_discard = pin!(
+            async {
+                if is_discarded {
+                    if is_claimed && !is_urgent {
+                        sleep(LOCAL_DISCARD_DELAY).await;
+                    }
+                    self.announce_state(&session, true);
+                    _ = self.store_local_will(&session).await;
                 }
-                self.announce_state(&session, true);
-                _ = self.store_local_will(&session).await;
             }
-            std::future::pending().await
-        };
+            .fuse()
+        );
+        if is_urgent {
+            _ = timeout(CLOSE_TIMEOUT, &mut store_discard).await;
+        }
         tokio::select! {
             biased;
-            () = store_discard => {}
+            () = store_discard.then(|()| std::future::pending()) => {}
             () = self.finish_connection(link, publishes, reason) => {}
         }
         let Session { server, client_key, .. } = &*session;
