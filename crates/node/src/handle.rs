@@ -182,6 +182,12 @@ impl NodeHandle {
         state.majority_margin == 0 && !state.has_zone_majority
     }
 
+    /// True if this node sees a majority of its zone, but none of the members.
+    pub fn is_zone_cut_off(&self) -> bool {
+        let state = self.shared.lock_state();
+        state.majority_margin == 0 && state.has_zone_majority
+    }
+
     /// True if this node sees no majority of the members.
     pub fn is_in_minority(&self) -> bool {
         self.shared.lock_state().majority_margin == 0

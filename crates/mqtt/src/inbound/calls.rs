@@ -122,6 +122,31 @@ impl CallQueue {
         sequences.filter_map(cancel_call).collect()
     }
 
+    /// Ends the call `sequence` if `is_remote` holds for its cell. A submitted call must have timed out,
+    /// and be the oldest of its cell, because only that ends up below the cell's floor.
+    pub fn abandon_call(
+        &mut self,
+        sequence: u64,
+        has_timed_out: bool,
+        is_remote: impl Fn(&CellName) -> bool,
+    ) -> Option<DropReason> {
+        let index = self.calls.binary_search_by_key(&sequence, |pending| pending.sequence).ok()?;
+        let PendingCall { was_submitted, ordered_cell, ref call, .. } = self.calls[index];
+        let is_oldest = || {
+            ordered_cell.is_none()
+                || self.calls.range(..index).all(|other| other.ordered_cell != ordered_cell)
+        };
+        if (was_submitted && !(has_timed_out && is_oldest())) || !is_remote(&call.request.cell) {
+            return None;
+        }
+        let cell = self.calls.remove(index)?.call.request.cell;
+        let effect = if was_submitted { "may still take effect" } else { "has no effect" };
+        let message = format!(
+            "cell {cell} is unavailable while this node's zone is cut off; the publish {effect}"
+        );
+        Some(ErrorCode::Unavailable.with_message(message).into())
+    }
+
     /// Returns the number of calls in `sequences` that were never submitted.
     pub fn count_unsubmitted_calls(&self, sequences: &std::ops::Range<u64>) -> usize {
         let start_index = self.calls.partition_point(|pending| pending.sequence < sequences.start);

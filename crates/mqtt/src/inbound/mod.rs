@@ -17,6 +17,7 @@ mod resends;
 mod resolution;
 mod route_check;
 mod window;
+mod zone_refusal;
 
 use std::collections::VecDeque;
 use std::num::NonZeroU16;
@@ -213,6 +214,9 @@ pub struct PublishQueue {
     stalled_count: usize,
     stalled_bytes: usize,
     stalled_reservation: Reservation,
+    /// When [`Self::refuse_remote_publishes`] next examines the stalled publishes.
+    refusal_time: Instant,
+    has_refused_publish: bool,
     is_session_present: bool,
 }
 
@@ -239,6 +243,8 @@ impl PublishQueue {
             stalled_count: 0,
             stalled_bytes: 0,
             stalled_reservation: session.server.stalled_publish_budget.create_reservation(0),
+            refusal_time: Instant::now(),
+            has_refused_publish: false,
             is_session_present,
         }
     }
@@ -487,6 +493,7 @@ impl PublishQueue {
         if link.record.is_persistent() && link.record.is_loaded() {
             self.store_receipts(link);
         }
+        self.refuse_remote_publishes(link);
         // The last poll for results must follow the last submission, to register the waker.
         loop {
             self.mark_outdated_publishes(&link.session);
@@ -508,6 +515,9 @@ impl PublishQueue {
             context.waker().wake_by_ref();
         } else if !self.read_ahead.is_empty() && !self.is_full() {
             link.request_wake(link.now + compute_retry_delay(0));
+        }
+        if self.stalled_count > 0 && link.packets.is_version_5() {
+            link.request_wake(self.refusal_time.max(link.now));
         }
         if let Some(time) = self.next_stall_time.filter(|&time| time > link.now) {
             link.request_wake(time);
@@ -640,8 +650,7 @@ impl PublishQueue {
         }
         let mut is_any_waiting = false;
         // A zone that is cut off follows the routes that it knows, so that its other publishes have room.
-        let node = link.session.server.control.node();
-        let is_zone_cut_off = node.is_in_minority() && !node.is_isolated();
+        let is_zone_cut_off = link.session.server.control.node().is_zone_cut_off();
         for pending in &mut self.pending {
             let is_unconfirmed = matches!(pending.route_state, RouteState::Unconfirmed(_));
             if pending.is_expendable() || (is_zone_cut_off && is_unconfirmed) {
