@@ -48,8 +48,8 @@ UNSUBSCRIBE elsewhere left the zone's copy. The test of sessions after a reboot 
 
 The simulator cuts off one of three zones, or all, for an hour, with a reboot of two boards and one of the whole zone. It runs no MQTT.
 The four tests on real nodes (15 nodes, 3 zones, cuts of under a minute) all failed on a build with placement rules but without this change, and then passed ten times each.
-A first version of the control loop failed in 5 of 10 runs: its relays had wills, and their boards were killed just after their DISCONNECT. That fits a
-[known issue](bugs/k22-wills-and-mqtt5-limits.md), but was not traced. Those relays now have no wills.
+A first version of the control loop failed in 5 of 10 runs: its relays had wills, and their boards were killed just after their DISCONNECT. The
+[independent check](rooms-check.md) found the cause.
 
 ## Changed tests
 

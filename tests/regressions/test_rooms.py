@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import random
+import time
 
 import paho.mqtt.client as mqtt
 import pytest
@@ -21,8 +22,8 @@ from device_history import (
 )
 from fault_swarm import FaultSwarm
 from known_issues import check_known_issue, known_issue
-from raw_client import PUBACK, encode_packet, encode_strings
-from support import ONE_SHOT, wait_until
+from raw_client import DISCONNECT, PUBACK, encode_packet, encode_strings
+from support import ONE_SHOT, pause_nodes, wait_until
 from test_delivery_faults import UNSUBACK, UNSUBSCRIBE, map_concurrently, wait_for_record
 from test_resumption_cancels_commands import expect_payloads
 
@@ -248,6 +249,24 @@ def test_the_site_runs_the_will_of_a_failed_board_but_none_of_a_cut_off_zone(swa
         relay.exchange_ping()
 
 
+def test_a_disconnect_in_a_cut_off_zone_discards_the_will_through_a_reboot(swarm, connect_raw):
+    def connect_relay(client_id):
+        will = "tele/bed-2/LWT", json.dumps(client_id)
+        return connect_raw(client_id, list_indexes(swarm, ZONES[0])[0], will=will)
+
+    room, lost_ids = select_zone(swarm, ZONES[0]), [f"lost-{id}" for id in CLIENT_IDS]
+    relays = [connect_relay(client_id) for client_id in [*CLIENT_IDS, *lost_ids]]
+    map_concurrently(wait_for_record, relays)
+    with cut_off_zones(swarm, ZONES[:1]):
+        for relay in relays[: len(CLIENT_IDS)]:
+            relay.send_bytes(encode_packet(DISCONNECT))
+        for relay in relays[: len(CLIENT_IDS)]:
+            assert relay.socket.recv(1) == b""
+        reboot_nodes(room, room.nodes)
+    wait_until(lambda: set(lost_ids) <= set(room.list_records("bed-2")))
+    assert sorted(room.list_records("bed-2")) == sorted(lost_ids)
+
+
 def test_sessions_resume_without_a_subscribe_after_a_reboot_of_their_cut_off_zone(
     swarm, connect_raw
 ):
@@ -296,6 +315,50 @@ def test_sessions_resume_without_a_subscribe_after_a_reboot_of_their_cut_off_zon
     room.emit_events("bed-0", ("dose", 4, ONE_SHOT), ("level", 5))
     clients = resume_sessions([*CLIENT_IDS, *new_ids], list_indexes(swarm, ZONES[2])[0])
     expect_payloads(clients, "4", "5")
+
+
+def test_an_open_exchange_cancels_no_command_when_a_session_resumes_in_a_cut_off_zone(
+    swarm, connect_raw
+):
+    room, index = select_zone(swarm, ZONES[0]), list_indexes(swarm, ZONES[0])[0]
+    clients = [connect_raw(client_id, index) for client_id in CLIENT_IDS]
+    for client, cell, name in itertools.product(clients, CELLS[:2], ["dose", "level"]):
+        client.add_subscription(f"out/{cell}/{name}", 2)
+    map_concurrently(wait_for_record, clients)
+    # Without its record, a connection withholds each `rinse` for 3 s, and all that follows it.
+    room.emit_events("bed-0", ("rinse", 0, ONE_SHOT), ("dose", 1, ONE_SHOT))
+    for client in clients:
+        assert client.receive_publish().payload == "1"
+        client.close_socket()
+    with cut_off_zones(swarm, ZONES[:1]):
+        room.emit_events("bed-1", ("rinse", 0, ONE_SHOT), ("dose", 2, ONE_SHOT), ("level", 3))
+        clients = map_concurrently(lambda id: connect_raw(id, index), CLIENT_IDS)
+        # The end of that wait and the timeout of the value then fall into one poll.
+        time.sleep(2.5)
+        with pause_nodes([swarm.nodes[index]]):
+            time.sleep(0.7)
+        histories = map_concurrently(
+            lambda client: client.receive_payloads_until("1", "3"), clients
+        )
+    assert [sorted(history) for history in histories] == [["1", "2", "3"]] * len(clients)
+
+
+def test_a_version_5_gateway_keeps_serving_the_cells_of_its_cut_off_zone(swarm, connect_device):
+    def publish_reading(cell, number):
+        return gateway.publish_message(f"cells/recorder/{cell}/record", number)
+
+    room, office = (select_zone(swarm, zone) for zone in ZONES[:2])
+    gateway = connect_device(list_indexes(swarm, ZONES[0])[0], max_inflight_count=1)
+    assert not publish_reading("office", 0).is_failure
+    # The first publish is submitted before its node notices the cut.
+    with swarm.isolate_nodes(room.nodes):
+        for number in range(1, 5):
+            assert publish_reading("office", number).is_failure
+            assert not publish_reading("bed-0", number).is_failure
+        assert room.list_records("bed-0") == [1, 2, 3, 4]
+    wait_until(lambda: not publish_reading("office", 5).is_failure)
+    assert office.list_records("office") in [[0, 5], [0, 1, 5]]
+    assert room.count_drops("office")["unavailable"] >= 4
 
 
 @known_issue("publishes that wait for the heal fill the window of their client")
