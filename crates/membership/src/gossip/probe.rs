@@ -14,7 +14,7 @@ use std::time::Duration;
 use cellswarm_types::{ReplicaId, Timestamp};
 
 use super::{Body, Destination, Membership};
-use crate::Liveness;
+use crate::{Liveness, Member};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
 const MONITORED_SUCCESSOR_COUNT: usize = 2;
@@ -131,6 +131,7 @@ impl Membership {
 
     /// Each successor that missed an attempt adds two more, because the members that it monitors
     /// may have failed with it. A run of failed members is thus covered in logarithmic time.
+    /// A degraded successor adds one, because it declares no peer `Down`.
     fn list_monitored_peers(&self) -> Vec<ReplicaId> {
         let mut peers = Vec::new();
         let mut peer_count = MONITORED_SUCCESSOR_COUNT;
@@ -140,6 +141,8 @@ impl Membership {
             }
             if self.probes.pending.get(&peer).is_some_and(|probe| probe.attempt_count > 1) {
                 peer_count += MONITORED_SUCCESSOR_COUNT;
+            } else if self.table.get_member(peer).and_then(Member::get_degradation).is_some() {
+                peer_count += 1;
             }
             peers.push(peer);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellswarm_types::PeerStatus;
+use cellswarm_types::{DegradationCause, PeerStatus};
 
 use crate::network::{Network, SECOND};
 
@@ -150,4 +150,24 @@ fn three_way_partition_of_300_nodes_heals_with_little_traffic() {
     let byte_count = count_bytes(&network) - initial_count;
     println!("converged in {duration:?}, with {byte_count} bytes per node");
     assert!(byte_count < 150_000);
+}
+
+/// A degraded node declares no peer down, so a healthy one must monitor its successors.
+#[test]
+fn detects_the_failure_of_a_member_with_degraded_predecessors() {
+    for (node_count, degraded_count) in [(7, 2), (30, 2), (30, 5)] {
+        for seed in 0..5 {
+            let mut network = Network::new_converged(node_count, seed);
+            let mut ring = Vec::from_iter(0..node_count);
+            ring.sort_by_key(|&index| network.get_replica(index));
+            for &index in &ring[..degraded_count] {
+                network.apply_input(index, |membership| {
+                    membership.set_degradation(Some(DegradationCause::SlowDisk), SECOND)
+                });
+            }
+            network.wait_until(3 * SECOND, |view| view.count_degraded() == degraded_count);
+            network.kill_node(ring[degraded_count]);
+            network.wait_for_status(3 * SECOND, ring[degraded_count], PeerStatus::Down);
+        }
+    }
 }
