@@ -1,6 +1,8 @@
 """The upgrade from a release without cluster versions, which converts each disk."""
 
+import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -11,6 +13,7 @@ import pytest
 import support
 from fault_swarm import get_node_flag
 from support import wait_until
+from test_node_faults import mount_small_disk
 from upgrades.boards import CURRENT_RELEASE, Boards
 from upgrades.doses import DoseLoad
 
@@ -129,6 +132,46 @@ def test_reboot_together_converts_nothing_while_boards_lack_the_package(start_si
         boards.install_release(swarm.nodes, previous_release)
         boards.restart_nodes(swarm.nodes)
         boards.wait_until_ready(swarm.nodes)
+    load.verify_counts()
+
+
+def test_reboot_together_converts_nothing_while_boards_lack_free_space(start_site):
+    swarm, boards, load = start_site()
+    full_nodes, other_nodes = swarm.nodes[:3], swarm.nodes[3:]
+    with contextlib.ExitStack() as stack:
+        with load.run_clients():
+            pass
+        swarm.kill_nodes(swarm.nodes)
+        for node in full_nodes:
+            directory = Path(node["data_dir"])
+            stack.enter_context(mount_small_disk(directory))
+            (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (8 << 20)))
+            node["command"].append("--copied-data=current")
+        boards.install_release(swarm.nodes, [os.environ[RELEASE_0_5_0]])
+        swarm.restart_nodes(swarm.nodes)
+        boards.wait_until_ready(swarm.nodes)
+
+        boards.install_release(swarm.nodes, CURRENT_RELEASE)
+        with pytest.raises(RuntimeError, match="has not started .* node-1, node-2, node-3 did not"):
+            boards.run_reboot("--together --wait-timeout 5")
+        wait_until(lambda: all("free some space" in boards.read_log(node) for node in full_nodes))
+        wait_until_waiting(boards, other_nodes)
+        boards.install_release(swarm.nodes, [os.environ[RELEASE_0_5_0]])
+        boards.restart_nodes(swarm.nodes)
+        boards.wait_until_ready(swarm.nodes)
+        load.verify_counts()
+
+
+def test_reboot_together_completes_a_conversion_of_half_of_the_boards(start_site):
+    swarm, boards, load = start_site()
+    converted = swarm.nodes[:3]
+    with load.run_clients():
+        boards.restart_nodes(converted, signal.SIGKILL)
+        wait_until_waiting(boards, converted)
+        swarm.select_node(converted[0]).run_command("upgrade start")
+        for node in converted:
+            wait_until(lambda node=node: boards.read_path(node, "/healthz")[1] == {"status": "ok"})
+        assert len(boards.run_reboot("--together")["batches"][0]) == len(swarm.nodes)
     load.verify_counts()
 
 

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use cellswarm_protocol::{Message, RegisterMessage};
 use cellswarm_types::*;
 
 use crate::cluster::*;
-use crate::packing::{create_packed_cell, encode_timer, list_awake_nodes};
+use crate::packing::{
+    create_cells_with_call, create_packed_cell, create_packing_cluster, encode_timer,
+    list_awake_nodes,
+};
 
 const DELAY_MS: u64 = 100_000;
 const PACKING_MS: u64 = 15_000;
@@ -98,6 +102,34 @@ fn timer_fires_on_time_after_a_read_a_failover_a_restart_or_a_move() {
         apply_event(&mut cluster);
         assert_firing_after(&mut cluster, DELAY_MS - PACKING_MS);
     }
+}
+
+#[test]
+fn each_of_more_timers_than_one_tick_examines_fires_once() {
+    const CELL_COUNT: usize = 500;
+    let mut cluster = create_packing_cluster();
+    let get_time_ms = |cluster: &ScriptedCluster| cluster.nodes[0].environment.now.0 / 1000;
+    create_cells_with_call(&mut cluster, CELL_COUNT, "set_timer", &encode_timer(DELAY_MS));
+    let creation_ms = get_time_ms(&cluster) - 12_000;
+    // The followers' checks would wake the hosts.
+    cluster.set_filter(|_, _, message| match message {
+        Message::Register {
+            body: RegisterMessage::PreVote { .. } | RegisterMessage::QueryClaim,
+            ..
+        } => Action::Drop,
+        _ => Action::Deliver,
+    });
+    let count_fired_timers = |cluster: &ScriptedCluster| {
+        let values =
+            cluster.nodes[3].environment.replay_log().into_values().flat_map(|cell| cell.1);
+        values.filter(|value| value[Section::State].get(b"text") == Some(b"!")).count()
+    };
+    cluster.run_for(DELAY_MS - 20_000 - get_time_ms(&cluster));
+    assert!(!list_awake_nodes(&cluster).contains(&0));
+    cluster.run_for(20_000);
+    assert_eq!(count_fired_timers(&cluster), 0);
+    cluster.run_for(creation_ms + 200);
+    assert_eq!(count_fired_timers(&cluster), CELL_COUNT);
 }
 
 #[test]

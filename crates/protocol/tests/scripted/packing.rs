@@ -6,7 +6,7 @@ use cellswarm_types::*;
 use crate::cluster::*;
 
 /// Restarts all nodes so that they pack what they can.
-fn create_packing_cluster() -> ScriptedCluster {
+pub fn create_packing_cluster() -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
     for index in 0..NODE_COUNT {
         cluster.nodes[index].environment.awake_replica_count = Some(0);
@@ -41,7 +41,7 @@ fn create_cells(cluster: &mut ScriptedCluster, cell_count: usize) {
     create_cells_with_call(cluster, cell_count, "append", b"a");
 }
 
-fn create_cells_with_call(
+pub fn create_cells_with_call(
     cluster: &mut ScriptedCluster,
     cell_count: usize,
     method: &str,
