@@ -57,6 +57,7 @@ Shares of all samples of 24 boards, grouped by call tree, from one profile each.
 | 5. Prefetching of peers, pending requests and the next cached block | 0.99, with profiles, and with other changes between the builds. That is within the noise. |
 | `scripts/build-release`, against the build with 1 to 4 | 0.81 |
 | All of it, against b65e81f | 0.75, although the ratios above multiply to 0.67 |
+| The same with a later change that shortens the pause while CPU is spare | 0.87, with 2.5 packets per message instead of 2.1 |
 
 1. **Allocation.** The event loop keeps a list of freed blocks for each size up to 2 KiB, and releases them all at 256 KiB or under memory pressure.
    Resident memory rose by 0.1 MiB; mimalloc had cost 2 to 3 ([build-options.md](build-options.md)). The allocator's share fell by 7 points, but the total by only 3:

@@ -49,7 +49,7 @@ Three runs, with the builds side by side on rotating cores. The VM's speed drift
 
 Resident memory falls by about 2 MiB. The script takes about 6 minutes. Training on the testbed had saved 13% and 6 MiB, but it needs root, and was measured on its own workload.
 
-## ARM under qemu failed
+## ARM under qemu
 
 A profile names functions by symbols that depend on the target, so an ARM binary needs its own training. `scripts/run-as-architecture` ran it under qemu, in a private user namespace.
 The instrumented `armhf` binary builds and passes `demo` there, and a small ARM program wrote a valid profile. But the first MQTT load failed twice:
@@ -59,11 +59,15 @@ The instrumented `armhf` binary builds and passes `demo` there, and a small ARM 
 | Full | Clients closed their connections before CONNACK, while hosts changed constantly |
 | A tenth of the rates, cells and devices | "cannot set up cell 171: ... the node refused a subscription". Without emulation, that load passes. |
 
-The cause of the refusal is unknown; the node's warning "dropped an MQTT message" has its reason. The commit "Train an emulated binary at a tenth of the load" has this attempt, and the next one removes it.
-So **a cross-built package has no profile**. `build-release` on an ARM machine should work, but has not run.
+The commit "Train an emulated binary at a tenth of the load" has this attempt, and the next one removed it.
+
+The refusal was later traced to **memory pressure**. An emulated node counts qemu's memory as its own: an idle one logged pressure at 56 MB. Under pressure a connection gets four filters,
+and with 42 devices, cell 171 is a fifth. So the node did what it should. A cache of 512 MiB raises the threshold, and with it all loads of the training passed for `armhf`.
+
+The emulated `demo` failed twice on a loaded machine. Under memory pressure, a call timed out after 15 s. Without it, a cell was silent for 40 s in the first stage, with no violation.
+A third run passed. Neither failure was examined further, and an emulated training ignores the demo's result. With the large cache it loads values only in takeovers. `arm64` was not run, and no ARM binary was timed.
 
 ## What remains
-
 
 - The continuous mode records no targets of indirect calls. What they would gain is unmeasured.
 - An instrumented wasmi loses its tail calls and overflows the stack, so `packaging/exempt-wasmi-from-profile` compiles it without a profile.
