@@ -81,3 +81,95 @@ attempts over five seeds, against 20 to 140 before and a limit of 69. The budget
 - **Hosts with timers** over 30 s away are packed with their queue of due times, in 260 bytes. Their followers still check them every 30 s, which wakes both. No board was run with 100,000 of them.
 - **Emptied cells.** A partition with chunks is folded once later bases exceed 40% of all bases. The threshold grows with the store, so a bulk creation rewrites each active partition a few times and not once per 24 MiB.
   A marker in the delta for a shrunken value would be exact, but changes the wire format.
+
+## Target A afterwards
+
+**It is not held on 48 or 96 boards.** No node was killed in any run below, and no answer was wrong; the runs marked * were stopped before their final check of the counters.
+*Catch-up* has everything above. *Faster* adds the 17% cheaper message of the same day, the background budget for kept deltas, and bases that are read ahead. *Gradual* is described below.
+
+| Build | Boards; lost | Age; duration, s | Late, %: before; after | Windows held | Worst failover, s | Peak MiB | GB/day |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| b65e81f, with the profiler* | 96; 2 | 900; 240 | 0.67; 22 | 123 of 211 | 7.5 | Nodes killed | |
+| Causes 1, 3 and 4 | 96; 2 | 2,400; 240 | 0.20; 0.57 | 182 of 211 | 7.0 | 55.5 | 38 |
+| Catch-up | 96; 2 | 3,600; 1,200 | 5.3; 2.7 | 44 of 1,171 | 13.1 | 59.9 | 38 |
+| Faster* | 96; 2 | 3,600; 1,200 | 0.46; **43** | 623 of 1,171 | 9.4 | 60.2 | 38 before the fault |
+| Faster*, one VM with slow cores and one with 30% steal | 96; 0 | 3,600; 480 | 8, rising to **55** | None | | | |
+| Faster | 48; 2 | 1,500; 1,200 | 0.99; 1.45 | 540 of 1,171 | 4.7 | 60.2 | 36 |
+| Gradual, on the VMs and disks of the third row | 96; 2 | 4,800; 540 | 0.45; 4.3 | 393 of 511 | 14.4 | 57.8 | 38 |
+
+### The second collapse
+
+The two bold rows are a state that sustains itself without any kill. In it, about ten boards spent 13 to 30% of their quota on loads. In the fourth row, 14,700 cells moved by invitation in the ten minutes
+after the fault, and 2,200 away from two boards that had declared themselves degraded.
+
+- **A marginal exhaustion emptied the cache.** Boards were over by 8 to 140 KB, dropped to an eighth of their cache, and stayed exhausted through the reloads. *Gradual* halves the store's buffers first,
+  and then shrinks the cache in proportion to the excess. Its one run on 96 boards had 3 to 4% late in the 90 s after the fault, which is too short to show that the state cannot return.
+  With four of 24 boards lost, the VMs decided: *Faster* had 0.7 and 24% late, and *Gradual* 3 and 52%, each with its worse result on the slower pair.
+- **Cells circulate, which is open.** A board that is congested or slower than its peers hands over up to 128 cells per pass. At this density their rate is one message in that pass, and 0.2 a second in truth.
+  Each move is a whole load from a partition with up to 160 chunks. The receiver then looks slow, and hands cells over in turn; idle cells also return by themselves.
+  The next things to try: move only cells with several messages per pass when a node has packed replicas; exclude loads from a board's slowness; let a board that is loading decline invitations.
+- The default cache of 8 MiB is full with 2,000 hosted cells, so each further cell displaces another. That was seen in the metric, and its share of the loads was not measured.
+
+### Where the time goes
+
+From the last row. Requests were not traced; the median took 84 ms. The table before these changes is in [the bug's file](bugs/company-collapses-after-strip-loss.md).
+
+Limits at the measured cost per message, for 20732878 answers in 540 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 56 | 302 | 68590 |
+| Sending, % of the link | 27 | 148 | 140239 |
+| Receiving, % of the link | 29 | 159 | 130383 |
+| Card busy, % of the time | 14 | 77 | 270120 |
+
+Per board, 0 to 60 s; 480 to 540 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 54; 59 | 66; 73 | 83; 91 | 2 (2); 58 (2) |
+| Of that, the script | 5; 6 | 7; 7 | 9; 8 | 2 (2); 88 (4) |
+| Of that, main | 41; 45 | 51; 54 | 54; 61 | 2 (2); 9 (2) |
+| Of that, storage-commit | 4; 4 | 5; 5 | 5; 5 | 68 (5); 58 (2) |
+| Of that, storage-load | 0; 0 | 0; 3 | 0; 9 | 95 (4); 58 (2) |
+| Of that, maintenance | 3; 3 | 4; 5 | 13; 8 | 2 (2); 58 (2) |
+| Of that, storage-pages | 0; 0 | 0; 0 | 2; 1 | 2 (2); 88 (4) |
+| Of that, blocking tasks | 1; 1 | 1; 2 | 1; 4 | 48 (6); 29 (1) |
+| Sending, % of the link | 27; 28 | 28; 30 | 28; 34 | 48 (6); 67 (4) |
+| Receiving, % of the link | 29; 30 | 30; 33 | 30; 36 | 48 (6); 88 (4) |
+| Card busy, % of the time | 13; 15 | 15; 20 | 42; 29 | 3 (3); 50 (1) |
+| Periods of 10 ms that exhausted the quota, % | 4; 9 | 12; 28 | 39; 69 | 2 (2); 58 (2) |
+| Waiting for reads, % of the time | 1; 2 | 2; 12 | 20; 28 | 2 (2); 58 (2) |
+| Syncing, % of the time, summed over threads | 59; 59 | 61; 61 | 85; 62 | 3 (3); 17 (3) |
+
+Boards compute for half of the time, and wait for messages otherwise. The last ones are on the VM with the slowest cores, where they give away and take back cells.
+
+### Failover: CPU
+
+In a profile of ten successors with about 500 cells each, a takeover added 180 ms on the main thread and 116 ms of loads, against 90 ms of spare quota per second.
+An index of the cached chunks removed 15 ms. The kernel's 40 ms for the reads are why bases are now read ahead, whose gain was not measured alone. 192 unrequested elections run at a time instead of 48.
+The main thread's part is flat: no module has over 10 ms. Grouped prepares were therefore not built.
+On a quiet VM with boards at 44% of their quota, the worst failovers were 2.0, 2.1 and 3.3 s. On boards at 60 to 80% they take 4.5 to 14 s.
+
+### Reboots
+
+`company-reboots.toml`, shortened, on disks aged for 900 s. Two hours were not run.
+
+| Build | Duration; reboots | VM | Windows held | Peak MiB | GB/day |
+| --- | --- | --- | --- | --- | --- |
+| Faster | 1,350 s; 3 | Quiet; boards at 44% | **All 1,321**; the worst had 0.66% late | 53.8 | 34 |
+| Catch-up | 2,640 s; 6 | Boards at 54 to 84% | 1,740 of 2,611 | 56.7 | 37 |
+
+In the longer run, the highest resident memory rose from 50 to 54 MiB in ten minutes and then stayed at 53 to 57. A board's files grew from 330 to 500 MB in 30 minutes, and stayed there.
+From power-on to the first synced record of a board with 10,000 replicas took 0.6 to 1.1 s in five reboots, by the time of its log file. The card does not charge for reading the executable.
+
+### Wear
+
+The 14 GB a day of the usual load came from runs of 60 s, in which the log files are still being preallocated. On 24 boards it fell to 10.3 after 90 s. The target is 8.
+Target A writes 34 to 38 against 35. In both, up to 7 GB are the padding that the default budget allows, so `--wear-budget-gb-per-day 4` would meet both (computed, not run).
+The usual load on 300 boards is already 0.9% late, so the default stays. Target C was not run again.
+
+### What 1,000 boards will meet
+
+The circulation of cells, first: it needs only one slow group of neighbors, and 64 VMs always have one. Then a failover of 3 s or more, of which the part beyond 5 s counts as late.
+Memory per board should be about the same, apart from the member table and sessions, but a board already has only 2 to 4 MiB before its pressure begins.

@@ -22,6 +22,8 @@ also if it is interrupted, and changes nothing without enough space. A backup ha
 
 ## Open
 
+The first of these, and three of the looser tests below, were fixed in [company.md](company.md#smaller-changes).
+
 A cell that removes most of its state without being deleted keeps its old base until the partition is folded for its age.
 The store does not apply deltas, so it cannot see that the value has shrunk. A steady creation of such cells can therefore
 fill 160 checkpoints, about 400 MB, whatever the live values take (`known_issue_removed_keys`). A fold after a bounded length of new

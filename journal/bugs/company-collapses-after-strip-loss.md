@@ -1,6 +1,9 @@
 # Company density collapses after a strip loss
 
-Open. It was seen once, and has no test. The build was 0281e80, with 96 boards on seven 8-core VMs:
+The kills are fixed, and [company.md](../company.md) has their causes. [A second collapse](../company.md#the-second-collapse), without kills, is open and has no test.
+The tests of the first are `every_step_precedes_the_limit`, `election_of_other_cells` and `host_keeps_few_deltas`.
+
+It was first seen with 0281e80, with 96 boards on seven 8-core VMs:
 
 ```sh
 cellswarm-site run scenarios/{site,target-a}.toml --set scale_factor=0.096 --set disk_age_seconds=900 --machines ...
@@ -35,6 +38,6 @@ Timeline, with means per board:
 No answer was wrong, but the run was stopped before its final check of the counters. The worst failover took 32 s.
 
 The same build holds on 14 boards, where one board fails and the VM lost 4% of its time to other tenants.
-The cause is not known. A guess: a successor is at its limits while it loads the lost cells, its answers look like a slow link, and the hand-over gives its own successors more to load, until their heap exceeds the limit.
-A second guess, for the end: some cells have then lost their majority, and each device publishes to 67 cells, so its window fills with publishes that cannot be acknowledged.
+The first guess was right in part: a successor is at its limits while it loads the lost cells, its answers look like a slow link, and the hand-over gives its own successors more to load, until their heap exceeds the limit.
+The second, for the end, was right: some cells have then lost their majority, and each device publishes to 67 cells, so its window fills with publishes that cannot be acknowledged.
 The testbed's charge for the executable is [about 10 MiB stricter](../cards-and-degraded-boards.md#the-card) than a real kernel would be.
