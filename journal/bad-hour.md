@@ -22,6 +22,7 @@ All runs are `target-c.toml` for 270 s on twenty 8-core VMs, with the peak from 
 | With these changes, and the copy after a lost ping | 72 | 5.5 | 45 | 3.4 s | 3.7 | 23 |
 
 The third build also had the deferred reads that are listed under "What failed". It had neither the later savings of CPU time nor the balancer's recovering capacity.
+A run with those savings did not start, probably because its scenario repeated the testbed's `--memory-mib`. So the next step is to run C with a profile-guided build, and to look at the hottest cell first.
 
 Late messages outside the exempt periods, in % of about 9.9 million. Each cause includes the publishes that waited behind it on their connections.
 
