@@ -146,6 +146,76 @@ With a fault, about 27,000 errors at 120,000/s are publishes in flight on the lo
 The new builds' slowest 1% waited 860 to 1,060 ms at the ingress in the short runs, and those of 83e167f 200 to 430 ms.
 The CPU per message stands in the way of 240,000/s: the boards of the slower VMs are at their quota.
 
+## Target B with less CPU per message and a balancer that recovers
+
+The questions: does 240,000/s hold with the [balancer's fix](host-balancing.md#a-capacity-that-only-fell), and does 360,000/s hold with placement rules?
+The build is 8373721d before its last rebase, with profile-guided optimization. In the *partial* build, the crates `node`, `mqtt` and `server` had no profile.
+Both accepted other boards' cells below a utilization of 0.5, which is now 0.6. All runs had 300 boards, and a strip lost at half time. They are in order, and all but the last had the same 20 VMs. No run had a wrong answer.
+
+| Rate | Build | Seconds | Late, %: before; after the fault | Windows held | Worst failover, s | µs per message | % of the quota | Mean steal, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 240,000 | 83e167f | 180 | 6.5; 21.2 | 0 of 151 | 2.9 | 205 | 85 | 6.6 |
+| 240,000 | Partial | 600 | 1.41; 2.07 | 190 of 571 | 1.8 | 185 | 77 | 5.5 |
+| 360,000 with rules | Partial | 180 | 0.10; 0.22 | **151 of 151** | 2.2 | 122 | 77 | 6.5 |
+| 240,000 | 83e167f | 180 | 5.3; 19.1 | 0 of 151 | 4.0 | 207 | 86 | 6.5 |
+| 240,000 | Full | 600 | 1.28; 4.00 | 150 of 571 | 1.8 | 177 | 74 | 7.3 |
+| 360,000 with rules | Partial | 600 | 0.19; 0.48 | 544 of 571; the worst had 1.71% | 2.6 | 122 | 77 | 4.9 |
+
+The new builds spend about a tenth of their CPU on the [shorter pause](wake-ups-and-copies.md#decision) while they have some to spare. The tables are from the full build.
+
+Limits at the measured cost per message, for 143929980 answers in 600 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 74 | 442 | 325850 |
+| Sending, % of the link | 49 | 293 | 491403 |
+| Receiving, % of the link | 54 | 325 | 442471 |
+| Card busy, % of the time | 17 | 104 | 1388944 |
+
+Per board, 0 to 60 s; 540 to 600 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 67; 80 | 80; 89 | 89; 93 | 226 (6); 111 (11) |
+| Of that, the script | 8; 8 | 9; 9 | 10; 11 | 120 (0); 194 (14) |
+| Of that, main | 53; 62 | 63; 69 | 69; 74 | 106 (6); 211 (11) |
+| Of that, storage-commit | 5; 5 | 6; 6 | 7; 8 | 226 (6); 86 (6) |
+| Of that, storage-load | 0; 0 | 0; 1 | 0; 1 | 86 (6); 286 (6) |
+| Of that, maintenance | 2; 3 | 2; 5 | 3; 6 | 286 (6); 144 (4) |
+| Sending, % of the link | 46; 50 | 49; 60 | 51; 69 | 254 (14); 208 (8) |
+| Receiving, % of the link | 51; 55 | 53; 64 | 56; 70 | 1 (1); 113 (13) |
+| Card busy, % of the time | 15; 17 | 16; 18 | 16; 21 | 130 (10); 136 (16) |
+| Periods of 10 ms that exhausted the quota, % | 6; 20 | 31; 57 | 54; 69 | 200 (0); 111 (11) |
+| Waiting for reads, % of the time | 0; 2 | 0; 3 | 1; 4 | 26 (6); 136 (16) |
+| Syncing, % of the time, summed over threads | 69; 71 | 72; 74 | 75; 76 | 250 (10); 73 (13) |
+
+Phases of 29525 complete traces, of 29525 acknowledged ones, in ms:
+
+| Phase | Typical (p40 to p60) | Slowest 1% | Longest phase in the slowest 1% |
+| --- | --- | --- | --- |
+| Device to the ingress's event loop | 6.6 | 49.1 | 7% |
+| Waiting at the ingress | 0.1 | 100.3 | 13% |
+| Ingress to host | 12.5 | 65.2 | 10% |
+| Host's queue, load and handler | 1.3 | 16.3 | 3% |
+| Replication and syncs | 50.3 | 77.8 | 10% |
+| Host to ingress | 11.6 | 62.8 | 10% |
+| PUBACK to the device | 6.3 | 182.5 | 47% |
+| Sum | 88.8 | 554.1 | |
+
+**Target B is missed.** What stands in the way:
+
+- **The slowest boards.** Lateness follows the steal time. In the full build's run, periods of 20 s with 7 to 9 of the 160 cores stolen had 0.3 to 3.4% late, mostly about 1%, and those with 14 or more had 1.4 to 8.3%.
+  The VM with the slowest fixed task ran its median board at 90% of the quota. A board can hand over its cells, but not its devices or its work as a follower.
+- **PUBACKs keep their order,** so [one slow host delays up to 2% of all messages](wake-ups-and-copies.md#does-a-slow-host-hold-back-messages-for-healthy-ones). That is the longest phase of half of the slowest 1%.
+- **Hand-overs continue:** 10 to 70 a second on quiet VMs, and 100 to 200 after the fault. Each stops a cell for about three commits. How many late messages they cause was not measured.
+- **With rules, one burst broke the windows.** At 280 s, before the fault and at normal steal time, 3.1% were late for 10 s. Folds doubled and value loads rose from 2 to 120 a second. All boards had started together, so their stores
+  probably reached the same stage together. That is a guess, and the first thing to trace.
+- The devices of a lost board reconnect to two boards of their load thread, which gives those half as much ingress again. That was left as it is.
+
+In both long runs at 240,000/s, about 600 of 1.45 million relay commands did not arrive, as with 4223d69. They were not traced. The relays have clean sessions, and those of the lost strip reconnect.
+
+At the usual load, the partial build used 20% of the quota, with 11.0 packets per message and 0.81% late, at 12% steal time. The target of 15% is missed: [wake-ups](wake-ups-and-copies.md#the-usual-load) are a third of it, and a longer pause makes more messages late.
+
 ## Target A
 
 83e167f fails for the expected reason: each load needs more reads as the disk ages, until the load thread waits for the card all the time. On 14 boards with new disks:
