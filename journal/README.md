@@ -33,6 +33,7 @@ today's.
 - [Subscriptions](subscriptions.md): pushing events instead of polling.
 - [Fallbacks](fallbacks.md): current values that expire into a safe state.
 - [Deleted cells](deleted-cells.md): keeping versions and deduplication in little memory.
+- [Queries](queries.md): one key of many cells, confirmed by their majorities.
 - [Errors](errors.md): finding the failing cells among 50,000.
 
 ## Clients and devices
@@ -102,6 +103,10 @@ today's.
 - [Build options](build-options.md): link-time optimization and another allocator.
 - [Profile-guided optimization](profile-guided-optimization.md): builds that were slower than a plain one, and training under qemu.
 - [The path of a publish](publish-path.md): why a direct path gains little, and what an idle board costs.
+- [CPU per message](cpu-per-message.md): cache misses, the allocation cache, prefetching and fewer polls.
+- [Wake-ups and copies](wake-ups-and-copies.md): what a board sends, the length of its pause, and early copies of requests.
+- [The company](company.md): why 2,000 cells per board collapsed after a strip loss or a reboot.
+- [A bad hour](bad-hour.md): why messages are late beside degraded boards and after outages.
 - [Release timings](release-timings.md): 0.4.0 against 0.3.0 and the baseline.
 - [Large runs](large-runs.md): 0.4.0 on 300 and 1,000 boards.
 - [Peer comparison](peer-comparison.md): the method of comparing with etcd and NATS.
@@ -121,6 +126,9 @@ today's.
 - [Check of the store](store-check.md): partitions, paging and packing, by a model that did not write them.
 - [Check of sinks, undo and shared runtimes](cells-check.md): with their timings, by a model that did not write them.
 - [Check of delivery](delivery-check.md): commands to devices, by a model that did not write their delivery.
+- [Check of rooms](rooms-check.md): placement rules and cut-off zones, by a model that did not write them.
+- [Check of upgrades](upgrade-check.md): with the golden files and packed timers, by a model that did not write them.
+- [Check of the core](core-check.md): the allocation cache, catch-ups and failure detection, by a model that did not write them.
 - [Target runs](target-runs.md): the company, the highest rate and a bad hour, and where the time goes.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
 - [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
