@@ -115,7 +115,8 @@ impl CachingAllocator {
 // SAFETY: each block comes from `System` with a layout that satisfies the requested one, and returns
 // with the same layout, because both follow from the caller's. A cached block has no other owner.
 unsafe impl GlobalAlloc for CachingAllocator {
-    #[inline]
+    // Link-time optimization would copy these two into every caller, and a board pays for each page of code.
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::from_layout(layout);
         class.and_then(|class| CACHE.with(|cache| cache.pop_block(class))).unwrap_or_else(|| {
@@ -124,7 +125,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: `block` was allocated with the layout of its class if it has one.
         CACHE.with(|cache| unsafe {
