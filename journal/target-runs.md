@@ -268,3 +268,89 @@ Repair was slower until 4223d69, which was not run on 300 boards. Those runs end
 | Three-way partition, 300 boards: worst answer after the heal | 3.8 s | d7894e1: 7.4 s. With the two fixes of the congestion control: 4.2 and 3.7 s. 4223d69: 3.9 s. |
 | Blackout, 300 boards: worst answer | 5.7 s | d7894e1: 6.5 s |
 | `shared-uplink.toml`, without cards | 50% late until the end | d7894e1: recovers in 3.75 s |
+
+## Targets A and C with 0c6e8c7
+
+The question for several machines: do they hold with the new balancer, the memory steps and the cheaper message together? One run each, with a plain release build, on 8-core VMs. Every acknowledged write was verified.
+
+| | A | C |
+| --- | --- | --- |
+| Boards; VMs; mean steal | 96; 7; 5% | 300; 20; 9% |
+| Duration, s | 720, on disks aged for 900 | 720, on new disks; the peak from 240 to 300, and a grace period of 180 |
+| Strip loss, s | From 150 | From 270 to 390 |
+| Late before; after it | 0.17; 0.39% | 0.80; 0.83% |
+| Windows held; the worst | 632 of 691; 1.59% | 612 of 691; 1.21% |
+| Failover: median; worst, s | 3.7; 6.6 | 1.2; 3.2 |
+| Peak MiB | 60.2 | 60.3; **one node was killed** |
+| Reads per message; GB/day | 0.01; 35.5 | 0.02; 20.2 |
+
+**A does not collapse, but is not held.** The late windows are those of the failover, which exceeds the exempt 5 s, and one burst at 540 s, after 450 takeovers without a fault in 90 s.
+
+Limits at the measured cost per message, for 27648192 answers in 720 s:
+
+| Resource                  | Mean use | Least time, s | Full at messages/s |
+| ------------------------- | -------- | ------------- | ------------------ |
+| Computing, % of the quota | 65       | 468           | 59109              |
+| Sending, % of the link    | 29       | 209           | 132022             |
+| Receiving, % of the link  | 31       | 224           | 123557             |
+| Card busy, % of the time  | 14       | 98            | 281945             |
+
+Per board, 0 to 60 s; 660 to 720 s:
+
+|                                              | Half of the boards | 90%    | The last | Which is board (machine) |
+| -------------------------------------------- | ------------------ | ------ | -------- | ------------------------ |
+| Computing, % of the quota                    | 65; 62             | 71; 68 | 73; 74   | 14 (0); 11 (4)           |
+| Of that, the script                            | 7; 7               | 8; 7   | 8; 8     | 27 (6); 11 (4)           |
+| Of that, main                                | 51; 49             | 54; 53 | 55; 58   | 63 (0); 11 (4)           |
+| Of that, storage-commit                      | 4; 3               | 5; 4   | 5; 4     | 14 (0); 81 (4)           |
+| Of that, maintenance                     | 2; 2               | 3; 3   | 5; 5     | 53 (4); 74 (4)           |
+| Of that, blocking tasks                     | 1; 1               | 2; 2   | 3; 2     | 91 (0); 46 (4)           |
+| Sending, % of the link                       | 29; 29             | 30; 30 | 32; 31   | 5 (5); 72 (2)            |
+| Receiving, % of the link                     | 31; 31             | 32; 32 | 33; 33   | 5 (5); 45 (3)            |
+| Card busy, % of the time                     | 14; 13             | 16; 15 | 18; 18   | 53 (4); 24 (3)           |
+| Periods of 10 ms that exhausted the quota, % | 5; 5               | 10; 7  | 13; 9    | 14 (0); 71 (1)           |
+| Waiting for reads, % of the time             | 1; 1               | 2; 2   | 3; 4     | 53 (4); 24 (3)           |
+| Syncing, % of the time, summed over threads  | 63; 60             | 67; 63 | 73; 68   | 5 (5); 55 (6)            |
+
+**C is near its limit throughout,** with 0.7 to 1.1% late in each 30 s. The late messages are spread evenly: the median host has 0.79%. 111 of 116 degraded hosts were on time; the named exceptions had a slow CPU or a black hole.
+Five voters were back 22 s after the grace period.
+
+Limits at the measured cost per message, for 23311713 answers in 720 s:
+
+| Resource                  | Mean use | Least time, s | Full at messages/s |
+| ------------------------- | -------- | ------------- | ------------------ |
+| Computing, % of the quota | 37       | 265           | 87909              |
+| Sending, % of the link    | 13       | 95            | 245097             |
+| Receiving, % of the link  | 13       | 95            | 244450             |
+| Card busy, % of the time  | 9        | 66            | 350931             |
+
+Per board, 0 to 60 s; 660 to 720 s:
+
+|                                              | Half of the boards | 90%    | The last | Which is board (machine) |
+| -------------------------------------------- | ------------------ | ------ | -------- | ------------------------ |
+| Computing, % of the quota                    | 29; 36             | 42; 49 | 70; 75   | 38 (18); 238 (18)        |
+| Of that, the script                            | 3; 3               | 5; 5   | 11; 11   | 61 (1); 141 (1)          |
+| Of that, main                                | 23; 26             | 33; 39 | 60; 60   | 38 (18); 238 (18)        |
+| Of that, storage-commit                      | 2; 2               | 3; 3   | 5; 4     | 18 (18); 296 (16)        |
+| Of that, storage-load                        | 0; 0               | 0; 0   | 3; 3     | 63 (3); 296 (16)         |
+| Of that, maintenance                     | 0; 1               | 1; 1   | 2; 2     | 78 (18); 273 (13)        |
+| Of that, blocking tasks                     | 0; 2               | 0; 3   | 1; 4     | 218 (18); 18 (18)        |
+| Sending, % of the link                       | 10; 12             | 15; 18 | 28; 37   | 141 (1); 141 (1)         |
+| Receiving, % of the link                     | 10; 12             | 15; 18 | 30; 36   | 228 (8); 141 (1)         |
+| Card busy, % of the time                     | 7; 9               | 8; 11  | 19; 25   | 150 (10); 251 (11)       |
+| Periods of 10 ms that exhausted the quota, % | 0; 2               | 3; 4   | 16; 19   | 38 (18); 244 (4)         |
+| Waiting for reads, % of the time             | 0; 0               | 1; 1   | 3; 8     | 45 (5); 213 (13)         |
+| Syncing, % of the time, summed over threads  | 32; 48             | 34; 51 | 203; 296 | 192 (12); 103 (3)        |
+
+### The killed node
+
+Its last log line, just before the kill, reported pressure with 4 MiB of headroom, so its heap then grew by about 5 MiB. What grew is not known. The monitor counts at most 26 MiB of executable, and this build mapped 28.6.
+
+The code had grown from 34.4 to 43.4 MB since b65e81f. Half of that was the allocation cache, which link-time optimization had copied into each caller. Seven VMs ran 12 boards at 800/s for 25 s with both builds, in alternating order:
+
+| Allocator | Code, MB | Mapped, MiB | µs per message |
+| --- | --- | --- | --- |
+| Inlined | 43.4 | 27.8 to 28.0 | 172, 168, 178, 179, 197, 160, 208 |
+| Called | 39.1 | 25.1 to 25.3 | 189, 157, 184, 176, 193, 190, 196 |
+
+It is now called. The third run of that build failed a check, which was not read. A and C were not run again.
