@@ -15,6 +15,9 @@ use crate::support::{assert_contains, wait_until};
 
 const POOL: &str = "198.18.0.200-198.18.0.215";
 const RELAY_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 200);
+/// Among boards 0 to 3, the one whose name ranks first for [`RELAY_ADDRESS`]. A board whose hold-down
+/// ends earlier can hold the address briefly, and `mosquitto_sub` does not retry a reset handshake.
+const PREFERRED_HOLDER_INDEX: usize = 1;
 const RELAY_SOURCE: &str = r#"export default { set(cell, value) { cell.emit("power", value); } };"#;
 const TOPIC: &str = "cells/relay/a/events/power";
 const PAHO_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/installation/relay.py");
@@ -336,7 +339,7 @@ fn pool_accepts_only_unused_addresses_and_follows_maintenance() {
     drop(direct_relay);
     for _ in 0..2 {
         site.run_command(0, &format!("address add {POOL}")).unwrap();
-        wait_until(|| list_holders(&site).len() == 1);
+        wait_until(|| list_holders(&site) == [PREFERRED_HOLDER_INDEX]);
     }
     let relay = Relay::start_mosquitto(&site, RELAY_ADDRESS);
     relay.expect_command(1, Instant::now(), STARTUP_TIMEOUT);
@@ -433,7 +436,7 @@ fn cut_off_zone_keeps_its_address_and_replaces_its_holder() {
     let error = site.run_command(0, "address add 198.18.0.201 --zone attic").unwrap_err();
     assert_contains(&error, "no node has the zone");
     assert_eq!(list_addresses(&site)[0].zone.as_deref(), Some("room"));
-    wait_until(|| list_holders(&site).len() == 1);
+    wait_until(|| list_holders(&site) == [PREFERRED_HOLDER_INDEX]);
     let relay = Relay::start_mosquitto(&site, RELAY_ADDRESS);
     relay.expect_command(1, Instant::now(), STARTUP_TIMEOUT);
 
