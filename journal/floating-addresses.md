@@ -47,7 +47,7 @@ A node that stopped closed its connections and released its addresses at once. A
 A leaving node now answers probes as if it held nothing, and releases an address when a standby's probe lists it. This needs no new message.
 
 The test of a cut-off zone failed once before its fault: `mosquitto_sub` exited without a first command. The logs show that one board acquired the address 3 s after its start, and the preferred board 103 ms later.
-The handover presumably reset the client's handshake; 12 further runs did not repeat it. That test and the test of the pool now connect only when the preferred board is the sole holder.
+The handover presumably reset the client's handshake; 12 further runs did not repeat it. That test and those of the pool and of a restore now connect only when the preferred board is the sole holder.
 
 ## Result
 

@@ -401,7 +401,7 @@ fn a_restore_keeps_the_addresses_that_no_other_machine_uses() {
     let site = start_destination(0);
     let error = site.run_command(0, "restore site.backup").unwrap_err();
     assert_contains(&error, "other machines use: 198.18.0.215;");
-    wait_until(|| list_holders(&site).len() == 1);
+    wait_until(|| list_holders(&site) == [PREFERRED_HOLDER_INDEX]);
     assert_eq!(list_addresses(&site).len(), 15);
     Relay::start_mosquitto(&site, RELAY_ADDRESS).expect_command(1, Instant::now(), STARTUP_TIMEOUT);
     drop(site);
