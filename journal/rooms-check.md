@@ -39,5 +39,5 @@ Wildcard devices missed 4 doses there, which were reported as `unconfirmed`.
 
 - MQTT 3.1.1 and QoS 2 publishes to other zones still fill the window. The only fix without loss is a durable queue in the zone, with the token's permissions and the publish's message ID.
 - A reboot within one disk write of a DISCONNECT still runs the will.
-- Found by reading, and not run: after 7 days a cut-off zone deletes the other members, and no longer counts as cut off. Unrouted and remote publishes then wait again.
+- Found by reading, and [fixed later](bugs/minority-deletes-members.md): after 7 days a cut-off zone deleted the other members.
 - Floating addresses of zones were read, and not run again.

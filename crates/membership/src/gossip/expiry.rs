@@ -4,7 +4,8 @@
 //!
 //! - The grace period runs only while the local node reaches a majority of the members in
 //!   placement. An isolated node, the small side of a partition and the first nodes to boot after
-//!   a power loss therefore keep their placement.
+//!   a power loss therefore keep their placement. Nor do they delete a member in placement, unless
+//!   a peer has: that would make them a majority.
 //! - The age of a record is measured in swarm time, which travels with it. A stale table thus
 //!   cannot reintroduce a member that the other nodes have deleted.
 
@@ -89,9 +90,28 @@ impl Membership {
     }
 
     fn delete_expired_members(&mut self) {
+        let has_live_majority = self.has_live_majority();
         let replicas = self.find_down_replicas(|member, down_time| {
-            self.is_expired(member) && self.now - down_time > MIN_DELETION_DELAY
+            self.is_expired(member)
+                && self.now - down_time > MIN_DELETION_DELAY
+                && (has_live_majority || !member.is_in_placement())
         });
+        self.delete_members(replicas);
+    }
+
+    /// Deletes the expired records if the table with `peer_digest` lacks exactly those. Otherwise a
+    /// node that missed the deletion of most members would never regain a majority.
+    pub(super) fn adopt_deletions(&mut self, peer_digest: u32) {
+        let members = self.table.list_down_members().map(|(member, _)| member);
+        let expired_members = members.filter(|member| self.is_expired(member));
+        let remaining_digest = expired_members
+            .fold(self.table.compute_digest(), |digest, member| digest ^ member.compute_digest());
+        if remaining_digest == peer_digest {
+            self.delete_members(self.find_down_replicas(|member, _| self.is_expired(member)));
+        }
+    }
+
+    fn delete_members(&mut self, replicas: Vec<ReplicaId>) {
         for replica in replicas {
             if let Some(member) = self.table.get_member(replica) {
                 let addresses = &mut self.expiry.deleted_addresses;

@@ -78,7 +78,10 @@ impl Membership {
     fn is_new_record(&self, member: &Member) -> bool {
         match self.get_member(member.profile.replica) {
             Some(stored) => member.is_newer_than(stored),
-            None => !self.is_expired(member),
+            // A node that starts within a minority needs the members that this minority keeps.
+            None => {
+                !self.is_expired(member) || (member.is_in_placement() && !self.has_synchronized())
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{ReplicaId, Timestamp};
+use cellswarm_types::{PeerStatus, ReplicaId, Timestamp};
 use rand::RngExt;
 
 use super::message::{Body, Update, take_updates};
@@ -57,6 +57,10 @@ impl Membership {
             self.sync.is_name_confirmed = self.sync.is_name_confirmed || self.has_live_majority();
         } else if self.table.is_alive(peer) {
             self.sync.mismatched_peer = Some(peer);
+            // A peer that has just started may not have received those records yet.
+            if self.get_peer_status(peer) != PeerStatus::Starting {
+                self.adopt_deletions(digest);
+            }
         }
     }
 

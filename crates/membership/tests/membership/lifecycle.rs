@@ -141,12 +141,51 @@ fn healing_a_partition_marks_no_reachable_node_down() {
 fn heals_a_partition_that_outlasts_every_timeout() {
     let mut network = Network::new_converged(16, 7);
     network.kill_node(0); // The only join address.
+    network.is_link_up = |from, to| (from < 6) == (to < 6);
+    network.run_for(2 * GRACE_PERIOD);
+    network.swarm_time_offset += MONTH_MS;
+    network.run_for(SECOND);
+    let count_members = |index| network.get_view(index).list_members().count();
+    assert!((1..6).all(|index| count_members(index) == 16));
+    assert!((6..16).all(|index| count_members(index) == 10));
+    network.is_link_up = |_, _| true;
+    network.wait_until_converged(5 * SECOND);
+    network.wait_until(15 * SECOND, has_placement_size(15));
+}
+
+#[test]
+fn minority_keeps_its_members_beyond_the_retention() {
+    let mut network = Network::new_converged(16, 7);
     network.is_link_up = |from, to| from % 3 == to % 3;
     network.run_for(2 * GRACE_PERIOD);
     network.swarm_time_offset += MONTH_MS;
-    network.wait_until(SECOND, |view| view.list_members().count() == 5);
+    network.assert_invariant(15 * SECOND, has_placement_size(16));
+
+    network.kill_node(3);
+    network.kill_node(6);
+    network.wipe_disk(6);
+    network.start_node(3);
+    network.start_node(6);
+    network.wait_until(10 * SECOND, has_placement_size(16));
+    network.assert_invariant(15 * SECOND, has_placement_size(16));
+
     network.is_link_up = |_, _| true;
     network.wait_until_converged(5 * SECOND);
+}
+
+#[test]
+fn returning_node_deletes_the_members_that_the_swarm_has_deleted() {
+    let mut network = Network::new_converged(12, 7);
+    network.is_link_up = |from, to| (from == 1) == (to == 1);
+    for index in 4..12 {
+        network.kill_node(index);
+        network.run_for(2 * GRACE_PERIOD);
+    }
+    network.swarm_time_offset += MONTH_MS;
+    network.run_for(15 * SECOND);
+    assert_eq!([0, 1].map(|index| network.get_view(index).list_members().count()), [3, 12]);
+    network.is_link_up = |_, _| true;
+    network.wait_until(30 * SECOND, |view| view.list_members().count() == 4);
 }
 
 #[test]
