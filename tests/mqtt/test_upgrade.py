@@ -4,6 +4,7 @@ import os
 
 import dev_cluster
 import pytest
+from known_issues import check_known_issue, known_issue
 from raw_client import PUBREC, PUBREL, SUBACK, RawClient
 from support import ONE_SHOT, Swarm, run_swarm, wait_until
 
@@ -86,3 +87,27 @@ def test_subscribes_while_an_exchange_of_an_older_session_is_open(tmp_path, monk
         client.send_acknowledgement(PUBREC, packet_id)
         swarm.emit_events("a", ("pump", {"on": False}))
         assert client.receive_payloads_until("OFF", unreleased_ids=[packet_id]) == ["OFF"]
+
+
+@known_issue("a QoS 1 command that is in flight at the upgrade can follow a later event")
+def test_known_issue_repeats_no_command_of_an_older_session_after_a_value(tmp_path, monkeypatch):
+    def connect_client():
+        client = RawClient(swarm.get_port(0))
+        client.open_session(swarm.token, "doser")
+        return client
+
+    if not (previous_binary := os.environ.get("CELLSWARM_0_5_0_BINARY")):
+        pytest.skip("CELLSWARM_0_5_0_BINARY is not set")
+    monkeypatch.setattr(dev_cluster, "BINARY", previous_binary)
+    with run_swarm(tmp_path) as swarm:
+        client = connect_client()
+        client.add_subscription("cells/recorder/a/events/#", 1)
+        swarm.emit_events("a", ("dose", 1, ONE_SHOT), ("level", 70))
+        # Without a PUBACK, the record is the same as after one that was not stored in time.
+        assert [client.receive_publish().payload for _ in range(2)] == ["1", "70"]
+        client.close_socket()
+    monkeypatch.undo()
+    with dev_cluster.run_dev_cluster(tmp_path) as cluster:
+        swarm = Swarm(cluster)
+        payloads = connect_client().receive_payloads_until("70")
+        check_known_issue(payloads == ["70"], f"the resumed session got {payloads}")
