@@ -76,7 +76,7 @@ def test_fault_27_applies_a_bridges_other_publishes_once(swarm, connect_to_bridg
 
 
 def test_documented_bridge_keeps_its_session_and_delivers_no_expired_command(swarm, name, tmp_path):
-    page = (Path(__file__).parents[2] / "docs/mqtt.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/mqtt-clients.md").read_text()
     bridge = re.search(r"connection cellswarm\n(.*?)```", page, re.DOTALL)[1]
     bridge = bridge.replace("10.0.0.200:1883", swarm.nodes[0]["mqtt"]).replace("TOKEN", swarm.token)
     port, log_path, path = find_free_port(), tmp_path / "broker.log", tmp_path / "broker.conf"
