@@ -4,6 +4,7 @@ export default {
     const total = (cell.state.get("total") ?? 0) + amount;
     cell.state.put("total", total);
     cell.emit("total", total);
+    cell.recordSample("amount", amount);
     return total;
   },
   publish(cell, { count, text }) {

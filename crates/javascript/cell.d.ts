@@ -128,6 +128,12 @@ interface Cell {
   /** Sets a durable timer, replacing any timer with that name. */
   setTimer(name: string, options: CellTimerOptions): void;
   cancelTimer(name: string): void;
+  /**
+   * Adds a finite number to the series `name`, which `cellswarm cell history` reads. A cell keeps 16
+   * series, each for an hour at 10 s, a day at 5 minutes and 30 days at one hour.
+   */
+  recordSample(name: string, sample: number): void;
+  deleteSeries(name: string): void;
   /** Appends a line to the cell's log, as `console.log` does. */
   log(...values: unknown[]): void;
 }

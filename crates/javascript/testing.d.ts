@@ -25,6 +25,15 @@ declare module "cellswarm:test" {
     payload: any;
   }
 
+  /** The summary of the samples of one interval, which starts at `timeMs`. */
+  export interface RecordedSample {
+    timeMs: number;
+    minimum: number;
+    mean: number;
+    maximum: number;
+    count: number;
+  }
+
   /** One cell in the real engine. Its clock starts at 2030-01-01T00:00:00Z, verified and in UTC. */
   export class TestCell {
     /** `path` is a script or Wasm module, relative to the test file. `name` is `TYPE/NAME`. */
@@ -43,8 +52,10 @@ declare module "cellswarm:test" {
      * the event's expiry or the cell's deletion, that is its fallback.
      */
     getCurrentValue(name: string): any;
-    /** Does what `cell delete --force` does: clears the state and timers, and applies fallbacks. */
+    /** Does what `cell delete --force` does: clears the state, timers and series, and applies fallbacks. */
     deleteCell(): void;
+    /** Returns what `cell history` would for the last `durationMs`, by default for all time. */
+    getHistory(series: string, durationMs?: number): RecordedSample[];
     getState(key: string): any;
     putState(key: string, value: unknown): void;
     /** Deploys `path` over the current state, so that the next call runs its `migrate`. */

@@ -302,3 +302,13 @@ def test_queries_cells_and_streams_their_current_values(client):
         assert (next(subscription).parse_json(), subscription.cursor) == (1, None)
         event = next(subscription)
         assert (event.parse_json(), subscription.cursor) == (6, event.token)
+
+
+def test_reads_the_history_of_a_series(client):
+    for amount in [1, 2, 6]:
+        client.call("counter/sampled &", "add", amount)
+    assert client.list_series("counter/sampled &") == ["amount"]
+    history = client.read_history("counter/sampled &", "amount", since="1h", interval="36500d")
+    [sample] = history.samples
+    assert (sample.minimum, sample.mean, sample.maximum, sample.count) == (1, 3, 6, 3)
+    assert client.read_history("counter/sampled &", "amount", until="1h").samples == []

@@ -10,6 +10,7 @@ import {
   OutcomeUnknownError,
   SequenceError,
 } from "./errors.js";
+import { convertHistory, type History, type HistoryOptions } from "./history.js";
 import { formatIdHeaders, type Message, type Payload } from "./message.js";
 import type { QueryOptions, QueryPage, QueryResult } from "./query.js";
 import { CellFence, PatternFence, type PatternSubscription, Subscription } from "./subscription.js";
@@ -59,7 +60,11 @@ function isConclusive(error: CellswarmError): boolean {
 
 function encodeQuery(pattern: string, parameters: Record<string, string | undefined>): string {
   const [type, ...nameParts] = pattern.split("/");
-  const query = new URLSearchParams({ type, name: nameParts.join("/") });
+  return encodeParameters({ type, name: nameParts.join("/"), ...parameters });
+}
+
+function encodeParameters(parameters: Record<string, string | undefined>): string {
+  const query = new URLSearchParams();
   for (const [name, value] of Object.entries(parameters)) {
     if (value !== undefined) query.set(name, value);
   }
@@ -170,6 +175,16 @@ export class Client {
     } while (after !== undefined);
     result.cells.sort((left, right) => (left.cell < right.cell ? -1 : 1));
     return result;
+  }
+
+  /** Returns the names of the series that `cell` has recorded. */
+  async listSeries(cell: string): Promise<string[]> {
+    return (await this.getJson<{ series: string[] }>(formatCellPath(cell, "history"))).series;
+  }
+
+  async readHistory(cell: string, series: string, options: HistoryOptions = {}): Promise<History> {
+    const path = formatCellPath(cell, "history", series);
+    return convertHistory(await this.getJson(`${path}?${encodeParameters({ ...options })}`));
   }
 
   /** Deploys a WebAssembly module or JavaScript or TypeScript source. */

@@ -12,6 +12,7 @@ export {
   SequenceError,
   UnavailableError,
 } from "./errors.js";
+export type { History, HistoryOptions, HistorySample } from "./history.js";
 export type { Message, MessageId, Payload } from "./message.js";
 export type { QueriedCell, QueryOptions, QueryResult } from "./query.js";
 export type {

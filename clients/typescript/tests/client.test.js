@@ -51,6 +51,15 @@ test("queries cells and streams their current values", async () => {
   assert.deepEqual(await takeValues(cell, 2), [1, 6]);
 });
 
+test("reads the history of a series", async () => {
+  for (const amount of [1, 2, 6]) await client.call("counter/sampled &", "add", amount);
+  assert.deepEqual(await client.listSeries("counter/sampled &"), ["amount"]);
+  const options = { since: "1h", interval: "36500d" };
+  const [sample] = (await client.readHistory("counter/sampled &", "amount", options)).samples;
+  assert.deepEqual([sample.timeMs, sample.minimum, sample.mean, sample.maximum], [0, 1, 3, 6]);
+  await assert.rejects(client.readHistory("counter/sampled &", "total"), cellswarm.NotFoundError);
+});
+
 test("concurrent calls each take effect once", async () => {
   const expected = Array.from({ length: 40 }, (_, index) => index + 1);
   const totals = await Promise.all(expected.map(() => client.call("counter/bed 1?#%é", "add", 1)));

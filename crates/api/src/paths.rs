@@ -13,6 +13,10 @@ pub const CELL_METHOD: &str = "/v1/cells/{type}/{name}/{method}";
 pub const CELL_VERSION: &str = "/v1/cells/{type}/{name}/version";
 /// `GET` with [`crate::StateQuery`] returns [`crate::StateList`].
 pub const CELL_STATE: &str = "/v1/cells/{type}/{name}/state";
+/// `GET` returns [`crate::SeriesList`].
+pub const CELL_HISTORY: &str = "/v1/cells/{type}/{name}/history";
+/// `GET` with [`crate::HistoryQuery`] returns [`crate::History`].
+pub const CELL_SERIES: &str = "/v1/cells/{type}/{name}/history/{series}";
 /// `GET` returns the cell's events as server-sent events.
 pub const CELL_EVENTS: &str = "/v1/cells/{type}/{name}/events";
 /// `GET` returns the cell's log lines as server-sent events.

@@ -18,7 +18,7 @@ pub use expression::validate_cron;
 pub use local_time::LocalTime;
 use local_time::find_first_instance_end;
 use serde::{Deserialize, Serialize};
-pub use text::{format_unix_time, parse_past_time};
+pub use text::{format_unix_time, parse_duration_ms, parse_past_time};
 
 /// One time that matches a cron expression. Occurrences that a jump skips share `unix_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

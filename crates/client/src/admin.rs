@@ -8,10 +8,10 @@ use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
     CellInfo, CellList, CellListQuery, CellStateQuery, CellVersion, DeploymentInfo,
-    FailingCellList, FailingCellQuery, MemberList, QueryPage, StateList, StateQuery,
-    StateRestorationQuery, TypeList, headers,
+    FailingCellList, FailingCellQuery, History, HistoryQuery, MemberList, QueryPage, SeriesList,
+    StateList, StateQuery, StateRestorationQuery, TypeList, headers,
 };
-use cellswarm_types::{CellName, ErrorCode};
+use cellswarm_types::{CellName, ErrorCode, validate_identifier};
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Builder;
@@ -114,6 +114,22 @@ impl Client {
         query: &StateQuery,
     ) -> Result<StateList, ClientError> {
         self.get_json(&append_query(&format_cell_path(paths::CELL_STATE, cell), query)).await
+    }
+
+    /// Returns the names of the series that `cell` has recorded.
+    pub async fn list_series(&self, cell: &CellName) -> Result<SeriesList, ClientError> {
+        self.get_json(&format_cell_path(paths::CELL_HISTORY, cell)).await
+    }
+
+    pub async fn read_history(
+        &self,
+        cell: &CellName,
+        series: &str,
+        query: &HistoryQuery,
+    ) -> Result<History, ClientError> {
+        validate_identifier("series name", series)?;
+        let path = format!("{}/{series}", format_cell_path(paths::CELL_HISTORY, cell));
+        self.get_json(&append_query(&path, query)).await
     }
 
     /// Clears the state, timers and events of `cell`, at most once. Fails with `conflict` while the

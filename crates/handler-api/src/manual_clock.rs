@@ -1,11 +1,13 @@
-//! The clock, the timers and the current values of one cell in a unit test.
+//! The clock, the timers, the current values and the series of one cell in a unit test.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cellswarm_calendar::find_next_cron_time;
+use cellswarm_types::history::{self, Bucket, HistoryRange, SeriesChange};
 use cellswarm_types::{
-    CalendarTime, ClockReading, EmittedEvent, RunKind, TimerSchedule, TimerSetting, Timestamp,
+    CalendarTime, CellError, ClockReading, EmittedEvent, RunKind, Table, TimerSchedule,
+    TimerSetting, Timestamp, UnixTime,
 };
 
 #[derive(Clone, Default)]
@@ -17,6 +19,7 @@ pub struct ManualClock {
     elapsed_ms: u64,
     /// The last event of each name, and `elapsed_ms` at its run.
     last_events: BTreeMap<String, (u64, EmittedEvent)>,
+    history: Table,
 }
 
 impl ManualClock {
@@ -80,8 +83,25 @@ impl ManualClock {
         }
     }
 
-    /// Cancels all timers, and replaces each current value with its fallback.
+    pub fn check_series_changes(&self, changes: &[SeriesChange]) -> Result<(), CellError> {
+        history::check_series_changes(&self.history, changes)
+    }
+
+    pub fn apply_series_changes(&mut self, changes: &[SeriesChange]) {
+        history::apply_series_changes(&mut self.history, changes, &self.calendar);
+    }
+
+    /// Returns the intervals of the last `duration_ms`, by default of all time.
+    pub fn read_history(&self, series: &str, duration_ms: Option<u64>) -> Vec<(UnixTime, Bucket)> {
+        let now = self.calendar.unix_ms;
+        let since = now.saturating_sub(duration_ms.unwrap_or(now));
+        let range = HistoryRange { series: series.into(), since, until: None, min_interval_ms: 0 };
+        history::read_samples(&self.history, &range, now).buckets
+    }
+
+    /// Removes all timers and series, and replaces each current value with its fallback.
     pub fn apply_deletion(&mut self) {
+        self.history = Table::default();
         self.timers.clear();
         for (name, (_, event)) in std::mem::take(&mut self.last_events) {
             self.record_event(EmittedEvent { name, expires_in_ms: Some(0), ..event });

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cellswarm_types::history::SeriesChange;
 use cellswarm_types::{
     CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
     MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, SINK_METHOD, SINK_PREFIX, StateMiss,
@@ -165,6 +166,20 @@ impl Transaction {
     pub fn cancel_timer(&mut self, name: &str) -> Result<(), CellError> {
         self.check_timer_change(name)?;
         self.effects.timers.push((name.to_owned(), None));
+        Ok(())
+    }
+
+    /// Adds `sample` to the series `name`. `None` deletes the series.
+    pub fn change_series(&mut self, name: &str, sample: Option<f64>) -> Result<(), CellError> {
+        self.check_writable("change a series")?;
+        check_identifier("series name", name)?;
+        if let Some(sample) = sample.filter(|sample| !sample.is_finite()) {
+            let message = format!("the sample of series {name} is {sample}; it must be finite");
+            return Err(ErrorCode::HandlerError.with_message(message));
+        }
+        let changes = &mut self.effects.series_changes;
+        check_limit("the sample count", changes.len() + 1, MAX_EFFECTS_PER_RUN)?;
+        changes.push(SeriesChange::new(name, sample));
         Ok(())
     }
 

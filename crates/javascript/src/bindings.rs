@@ -332,6 +332,18 @@ fn define_effect_functions<'js>(
         fn cancelTimer(name: String) {
             send_command(context, state, Command::CancelTimer(&name))
         }
+        fn recordSample(name: String, sample: Value<'js>) {
+            let Some(number) = sample.as_number() else {
+                let actual = format_value(&sample)?;
+                let message =
+                    format!("the sample of series {name:.80} must be a number, got {actual}");
+                return Err(Exception::throw_type(context, &message));
+            };
+            send_command(context, state, Command::ChangeSeries(&name, Some(number)))
+        }
+        fn deleteSeries(name: String) {
+            send_command(context, state, Command::ChangeSeries(&name, None))
+        }
     })
 }
 

@@ -124,6 +124,16 @@ impl Cell {
         host::cancel_timer(name);
     }
 
+    /// Adds a finite number to the series `name`, which `cellswarm cell history` reads. A cell keeps
+    /// 16 series, each for an hour at 10 s, a day at 5 minutes and 30 days at one hour.
+    pub fn record_sample(&mut self, name: &str, sample: f64) {
+        host::record_sample(name, sample);
+    }
+
+    pub fn delete_series(&mut self, name: &str) {
+        host::delete_series(name);
+    }
+
     /// Returns calendar time in Unix milliseconds. It is constant during a run. A correction of the
     /// date changes it in a step, so use a timer to wait for a duration.
     pub fn get_time_ms(&self) -> u64 {

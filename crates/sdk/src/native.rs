@@ -117,6 +117,14 @@ pub fn cancel_timer(name: &str) {
     call_host(|transaction| transaction.cancel_timer(name));
 }
 
+pub fn record_sample(name: &str, sample: f64) {
+    call_host(|transaction| transaction.change_series(name, Some(sample)));
+}
+
+pub fn delete_series(name: &str) {
+    call_host(|transaction| transaction.change_series(name, None));
+}
+
 pub fn read_time() -> u64 {
     call_host(|transaction| Ok(transaction.read_time()))
 }

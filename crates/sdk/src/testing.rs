@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cellswarm_handler_api::limits::DEFAULT_MAX_STATE_BYTES;
 use cellswarm_handler_api::{ManualClock, ManualOutbox, Transaction};
+pub use cellswarm_types::history::Bucket;
 pub use cellswarm_types::{CalendarTime, CellError, ErrorCode, RunKind};
 use cellswarm_types::{CellName, DeploymentNumber, Effects, Invocation, Table};
 
@@ -95,6 +96,7 @@ impl TestCell {
         let effects = outcome.result?;
         let reply = convert_to_value(&effects.reply);
         if !is_read_only {
+            self.clock.check_series_changes(&effects.series_changes)?;
             self.outbox.add_sends(
                 &self.clock.read_elapsed_time(),
                 &self.name,
@@ -148,7 +150,13 @@ impl TestCell {
         self.clock.get_current_value(name).map(|payload| convert_to_value(payload))
     }
 
-    /// Does what `cell delete --force` does: clears the state and timers, and applies fallbacks.
+    /// Returns what `cell history` would for the last `duration`: the start of each interval in Unix
+    /// milliseconds, and the summary of its samples.
+    pub fn get_history(&self, series: &str, duration: Duration) -> Vec<(u64, Bucket)> {
+        self.clock.read_history(series, duration.as_millis().try_into().ok())
+    }
+
+    /// Does what `cell delete --force` does: clears the state, timers and series, and applies fallbacks.
     pub fn delete_cell(&mut self) {
         (self.state, self.state_deployment, self.state_version) = Default::default();
         self.clock.apply_deletion();
@@ -191,6 +199,7 @@ impl TestCell {
         self.state_deployment = self.deployment;
         self.state_version = effects.state_version.unwrap_or(self.state_version);
         effects.apply_writes(&mut self.state);
+        self.clock.apply_series_changes(&effects.series_changes);
         for event in effects.events {
             self.events.push((event.name.clone(), convert_to_value(&event.payload)));
             self.clock.record_event(event);

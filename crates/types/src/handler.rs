@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::history::SeriesChange;
 use crate::{
     CalendarTime, CellError, CellName, ContentId, DeploymentNumber, ErrorCode, KeyRange, SwarmTime,
     Table,
@@ -12,7 +13,7 @@ use crate::{
 pub const MAX_PAYLOAD_BYTES: usize = 512 << 10;
 /// The size limit of the payload of one event, send or timer. The engine enforces it.
 pub const MAX_EFFECT_PAYLOAD_BYTES: usize = 8 << 10;
-/// The limit on each of events, sends, timer changes and log lines per run. The engine enforces it.
+/// The limit on each of events, sends, timer changes, samples and log lines per run. The engine enforces it.
 pub const MAX_EFFECTS_PER_RUN: usize = 256;
 
 /// Runs handlers. A run has no side effects, so the protocol may repeat or discard it.
@@ -193,6 +194,7 @@ impl RunOutcome {
                 )
                 .chain(effects.range_writes.iter().map(|write| write.key.len() + write.data.len()))
                 .chain(effects.sends.iter().map(|send| send.payload.len()))
+                .chain(effects.series_changes.iter().map(|_| 0))
                 .chain(settings.map(|setting| setting.map_or(0, |setting| setting.payload.len())));
             lengths.fold(effects.reply.len(), |sum, length| sum + ITEM_BYTES + length)
         });
@@ -217,6 +219,8 @@ pub struct Effects {
     pub sends: Vec<CellSend>,
     /// Pairs of timer name and new setting, applied in order. `None` cancels the timer.
     pub timers: Vec<(String, Option<TimerSetting>)>,
+    /// Applied in order.
+    pub series_changes: Vec<SeriesChange>,
 }
 
 impl Effects {

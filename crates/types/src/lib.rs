@@ -16,6 +16,7 @@ mod failure;
 pub mod flow_control;
 mod handler;
 mod histogram;
+pub mod history;
 mod identifier;
 pub mod memory;
 mod message_id;

@@ -59,7 +59,7 @@ pub enum Operation {
     /// Applies `writes` to the state if all `conditions` hold; otherwise fails with `conflict`.
     /// System cells, which have no code, are built on this and `Scan`.
     Transact { conditions: Vec<KeyState>, writes: Vec<KeyState> },
-    /// Clears state, timers, events and errors. Versions, deduplication and committed sends carry
+    /// Clears state, timers, events, series and errors. Versions, deduplication and committed sends carry
     /// on. Unless `is_forced`, a pending one-shot timer or send is a `conflict`.
     Delete { is_forced: bool },
     /// Makes the failed firing of a timer due now, even if it is parked.
@@ -93,13 +93,17 @@ pub enum Operation {
     Resume,
     /// Reads, claims or updates one of the cell's consumers. Returns [`crate::ConsumerReply`].
     AccessConsumer(Box<ConsumerRequest>),
-    /// Replaces the state with that of a backup. Everything else carries on.
+    /// Replaces the state with that of a backup, and adds its earlier samples. Everything else carries on.
     RestoreState(Box<StateRestoration>),
+    /// Returns `Vec<String>`: the names of the cell's series.
+    ListSeries,
+    /// Returns [`crate::history::HistorySamples`], or fails with `not_found`.
+    ReadHistory(Box<crate::history::HistoryRange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateRestoration {
-    /// An encoded [`crate::Value`], of which only the state is read.
+    /// An encoded [`crate::Value`], of which only the state and the series are read.
     pub state: Bytes,
     pub state_deployment: DeploymentNumber,
     pub state_version: crate::StateVersion,

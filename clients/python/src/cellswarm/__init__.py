@@ -13,6 +13,7 @@ from .errors import (
     SequenceError,
     UnavailableError,
 )
+from .history import History, HistorySample
 from .message import Message, MessageId
 from .query import QueriedCell, QueryResult
 from .subscription import Event, Gap, PatternSubscription, Subscription, UnavailableCell
@@ -25,6 +26,8 @@ __all__ = [
     "Event",
     "Gap",
     "HandlerError",
+    "History",
+    "HistorySample",
     "InvalidReplyError",
     "Message",
     "MessageId",

@@ -4,7 +4,7 @@ import json
 import time
 import uuid
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -18,6 +18,7 @@ from .errors import (
     SequenceError,
     UnavailableError,
 )
+from .history import History, HistorySample
 from .message import Message, MessageId
 from .query import QueriedCell, QueryResult
 from .subscription import PatternSubscription, Subscription
@@ -162,6 +163,30 @@ class Client:
             if (after := page["next"]) is None:
                 result.cells.sort(key=lambda row: row.cell)
                 return result
+
+    def list_series(self, cell: str) -> list[str]:
+        """Returns the names of the series that `cell` has recorded."""
+        return list(self.get_json(format_cell_path(cell, "history"))["series"])
+
+    def read_history(
+        self,
+        cell: str,
+        series: str,
+        *,
+        since: str | None = None,
+        until: str | None = None,
+        interval: str | None = None,
+    ) -> History:
+        """`since` and `until` are durations before the present, such as `1h`, or RFC 3339 times.
+
+        `interval` is a duration such as `15m`. Its default is the finest that is stored.
+        """
+        options = {"since": since, "until": until, "interval": interval}
+        query = urlencode({name: value for name, value in options.items() if value is not None})
+        body = self.get_json(f"{format_cell_path(cell, 'history', series)}?{query}")
+        names = [field.name for field in fields(HistorySample)]
+        samples = [HistorySample(*(sample[name] for name in names)) for sample in body["samples"]]
+        return History(body["interval_ms"], samples)
 
     def deploy_type(self, type_name: str, module: bytes) -> Any:
         """Deploys a WebAssembly module or JavaScript or TypeScript source."""

@@ -2,9 +2,10 @@
 
 use anyhow::{Result, ensure};
 use cellswarm_api::{
-    CellInfo, CellListQuery, CellVersion, CurrentValueInfo, ErrorInfo, StateEntry, StateQuery,
-    TimerInfo, TimerStatus,
+    CellInfo, CellListQuery, CellVersion, CurrentValueInfo, ErrorInfo, History, HistoryQuery,
+    StateEntry, StateQuery, TimerInfo, TimerStatus,
 };
+use cellswarm_calendar::format_unix_time;
 use cellswarm_client::{CellName, Client, ClientError, ErrorCode};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
@@ -38,7 +39,22 @@ enum Action {
     Inspect(CellArgument),
     /// Print a cell's keys and values
     State(CellArgument),
-    /// Delete a cell with its state, timers and events. This cannot be undone
+    /// Print a series that a cell has recorded, or without SERIES, the names of its series
+    History {
+        #[arg(value_name = "TYPE/NAME")]
+        cell: CellName,
+        series: Option<String>,
+        /// A duration such as 1h or 7d, or an RFC 3339 time [default: the first sample]
+        #[arg(long, value_name = "TIME", requires = "series")]
+        since: Option<String>,
+        /// In the same form [default: now]
+        #[arg(long, value_name = "TIME", requires = "series")]
+        until: Option<String>,
+        /// Summarize intervals of at least this length [default: the finest that is stored]
+        #[arg(long, value_name = "DURATION", requires = "series")]
+        interval: Option<String>,
+    },
+    /// Delete a cell with its state, timers, events and series. This cannot be undone
     Delete {
         /// The cell, or with --all a pattern such as 'tray/2026-*'
         #[arg(value_name = "TYPE/NAME")]
@@ -74,6 +90,14 @@ pub async fn run(Arguments { action, connection, output }: Arguments) -> Result<
         Action::State(CellArgument { cell }) => {
             let entries = read_all_entries(&client, &cell).await?;
             output.print_result(&json!({"entries": entries}), |_| format_entries(&entries))
+        }
+        Action::History { cell, series: None, .. } => output
+            .print_result(&client.list_series(&cell).await?, |list| {
+                format_table(["SERIES"], list.series.iter().map(|name| [name.clone()]))
+            }),
+        Action::History { cell, series: Some(series), since, until, interval } => {
+            let query = HistoryQuery { since, until, interval };
+            output.print_result(&client.read_history(&cell, &series, &query).await?, format_history)
         }
         Action::Delete { cell: pattern, all: true, force } => {
             let count = delete_matching_cells(&client, &pattern, force).await?;
@@ -157,6 +181,23 @@ fn format_entries(entries: &[StateEntry]) -> String {
         [&entry.key, &entry.value].map(|text| format!("{prefix}{text}"))
     });
     format_table(["KEY", "VALUE"], rows)
+}
+
+fn format_history(history: &History) -> String {
+    let rows = history.samples.iter().map(|sample| {
+        let suffix = if sample.is_time_verified { "" } else { " (unverified)" };
+        let rounded_mean = format!("{:.9e}", sample.mean).parse().unwrap_or(sample.mean);
+        let [minimum, mean, maximum] =
+            [sample.minimum, rounded_mean, sample.maximum].map(|number| format!("{number:?}"));
+        [
+            format_unix_time(sample.time_ms) + suffix,
+            minimum,
+            mean,
+            maximum,
+            sample.count.to_string(),
+        ]
+    });
+    format_table(["TIME", "MINIMUM", "MEAN", "MAXIMUM", "COUNT"], rows)
 }
 
 fn format_cell(info: &CellInfo) -> String {

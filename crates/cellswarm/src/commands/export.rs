@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use cellswarm_api::History;
 use cellswarm_calendar::format_unix_time;
+use cellswarm_types::history::{HistoryRange, list_series, read_samples};
 use cellswarm_types::{CellPattern, StateVersion, Version};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -35,6 +37,8 @@ struct CellLine<'a> {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     state_base64: BTreeMap<String, String>,
     current_values: Vec<CurrentValue<'a>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    history: BTreeMap<String, History>,
 }
 
 #[derive(Serialize)]
@@ -70,6 +74,11 @@ fn create_line(cell: &BackupCell) -> CellLine<'_> {
         time: format_unix_time(event.time),
         payload: Payload::new(&event.payload),
     });
+    let read_series = |series| {
+        let range = HistoryRange { series, since: 0, until: Some(u64::MAX), min_interval_ms: 0 };
+        let samples = read_samples(&cell.contents.history, &range, 0);
+        (range.series, samples.into())
+    };
     CellLine {
         pending_work: cell.describe_pending_work(),
         version: cell.version,
@@ -77,5 +86,6 @@ fn create_line(cell: &BackupCell) -> CellLine<'_> {
         state,
         state_base64,
         current_values: current_values.collect(),
+        history: list_series(&cell.contents.history).into_iter().map(read_series).collect(),
     }
 }

@@ -9,6 +9,7 @@ mod deployments;
 mod doses;
 mod errors;
 mod events;
+mod history;
 mod keys;
 mod labels;
 mod limits;

@@ -197,6 +197,7 @@ impl Exchange {
             Command::SendMessage(send) => transaction.send_message(send)?,
             Command::SetTimer(name, setting) => transaction.set_timer(name, setting)?,
             Command::CancelTimer(name) => transaction.cancel_timer(name)?,
+            Command::ChangeSeries(name, sample) => transaction.change_series(name, sample)?,
             Command::ReadTime => _ = transaction.read_time(),
             Command::WriteLog(line) => transaction.write_log(line),
             Command::SetReply(reply) => transaction.set_reply(reply.0)?,

@@ -109,6 +109,7 @@ pub enum Command<'a> {
     SendMessage(CellSend),
     SetTimer(&'a str, TimerSetting),
     CancelTimer(&'a str),
+    ChangeSeries(&'a str, Option<f64>),
     ReadTime,
     WriteLog(&'a str),
     SetReply(Slice<'a>),

@@ -291,6 +291,12 @@ fn define_effect_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerErr
                 ..memory.read_send(destination, method, payload)?
             })
         }
+        fn record_sample(name: u64, sample: f64) {
+            transaction.change_series(memory.read_text(name)?, Some(sample))
+        }
+        fn delete_series(name: u64) {
+            transaction.change_series(memory.read_text(name)?, None)
+        }
     })
 }
 

@@ -108,6 +108,8 @@ export default function createCell(nativeFunctions) {
     send: sendMessage,
     setTimer,
     cancelTimer: host.cancelTimer,
+    recordSample: host.recordSample,
+    deleteSeries: host.deleteSeries,
     log,
   };
 }

@@ -44,6 +44,8 @@ interface Host {
     retriesAlways: boolean,
   ): void;
   cancelTimer: Cell["cancelTimer"];
+  recordSample: Cell["recordSample"];
+  deleteSeries: Cell["deleteSeries"];
   encodeUtf8(text: string): Uint8Array;
   /** Returns `undefined` if `isFatal` is true and `bytes` is not UTF-8. */
   decodeUtf8(bytes: Uint8Array, isFatal: boolean): string | undefined;

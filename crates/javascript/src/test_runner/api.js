@@ -119,6 +119,11 @@ export class TestCell {
     return this.#applyOperation({ GetCurrentValue: name });
   }
 
+  /** @param {string} series @param {number} [durationMs] */
+  getHistory(series, durationMs) {
+    return this.#applyOperation({ GetHistory: [series, durationMs ?? null] });
+  }
+
   deleteCell() {
     this.#applyOperation({ DeleteCell: null });
   }

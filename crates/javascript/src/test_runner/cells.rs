@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_engine::{Method, ModuleDescription, inspect_module};
 use cellswarm_handler_api::{ManualClock, ManualOutbox, get_utc_offset_ms};
+use cellswarm_types::history::Bucket;
 use cellswarm_types::{
     CalendarTime, CellName, DeploymentNumber, Effects, Invocation, RunKind, Table,
 };
@@ -45,6 +46,7 @@ pub enum Operation {
     },
     GetTimerDelay(String),
     GetCurrentValue(String),
+    GetHistory(String, Option<u64>),
     DeleteCell,
     RemoveSend(u64),
     ClearSends,
@@ -202,6 +204,11 @@ impl TestCell {
                     .get_current_value(&name)
                     .map(|payload| decode_json_or_text(payload)));
             }
+            Operation::GetHistory(series, duration_ms) => {
+                let convert_bucket = |(time_ms, Bucket { minimum, mean, maximum, count, .. })| json!({"timeMs": time_ms, "minimum": minimum, "mean": mean, "maximum": maximum, "count": count});
+                let buckets = self.clock.read_history(&series, duration_ms);
+                return Ok(Some(buckets.into_iter().map(convert_bucket).collect()));
+            }
             Operation::DeleteCell => {
                 (self.state, self.state_deployment, self.state_version) = Default::default();
                 self.clock.apply_deletion();
@@ -252,6 +259,7 @@ impl TestCell {
         let effects = outcome.result?;
         let reply = decode_value(&effects.reply);
         if !is_read_only {
+            self.clock.check_series_changes(&effects.series_changes)?;
             let clock = self.clock.read_elapsed_time();
             let first_sequence =
                 self.outbox.add_sends(&clock, &self.name, (method, kind), &effects)?;
@@ -264,6 +272,7 @@ impl TestCell {
         self.state_deployment = self.deployment.1;
         self.state_version = effects.state_version.unwrap_or(self.state_version);
         effects.apply_writes(&mut self.state);
+        self.clock.apply_series_changes(&effects.series_changes);
         for (name, setting) in effects.timers {
             self.clock.set_timer(name, setting);
         }

@@ -27,6 +27,7 @@ fn run_tests(source: &str) -> Vec<String> {
       emit: (cell, options) => cell.emitText('pump', 'ON', options),
       send: (cell, options) => cell.send('pump/a', 'emit', {}, options),
       recordError: (cell, { error }) => cell.state.put('error', error),
+      sample: (cell, value) => cell.recordSample('ph', value),
     };";
     fs::write(directory.path().join("cell.ts"), cell).unwrap();
     collect_errors(&path)
@@ -98,4 +99,23 @@ fn undelivered_sends_fill_the_outbox() {
         test('taken', () => { const source = fillOutbox(); source.takeSends(); source.call('send', {}); });",
     );
     assert!(errors[0].contains("outbox_full") && errors[1].is_empty(), "{errors:?}");
+}
+
+#[test]
+fn test_cell_keeps_history() {
+    let errors = run_tests(
+        "test('history', () => {
+          const cell = new TestCell('cell.ts');
+          cell.call('sample', 5);
+          cell.advanceTime(7200000);
+          cell.call('sample', 6);
+          cell.call('sample', 7);
+          const timeMs = Date.UTC(2030, 0, 1, 2);
+          assert.equal(cell.getHistory('ph', 3600000), [{ timeMs, minimum: 6, mean: 6.5, maximum: 7, count: 2 }]);
+          assert.equal(cell.getHistory('ph').length, 2);
+          cell.deleteCell();
+          assert.equal(cell.getHistory('ph'), []);
+        });",
+    );
+    assert_eq!(errors, [""]);
 }

@@ -2,11 +2,12 @@
 //!
 //! # Invariant
 //!
-//! That write changes only the state and the record of the code that wrote it. So no message takes
+//! That write changes only the state, the record of the code that wrote it, and the series. So no message takes
 //! effect a second time, no device gets an old command, and no timer or send of the backup runs.
 
 use bytes::Bytes;
 use cellswarm_types::codec::DecodeError;
+use cellswarm_types::history::{is_history_key, restore_earlier_samples};
 use cellswarm_types::{
     CellError, CellName, DeploymentNumber, ErrorCode, Event, Section, SendContent,
     StateRestoration, StateVersion, Table, TimerSetting, Value, Version,
@@ -29,6 +30,8 @@ pub struct BackupContents {
     /// Each with its destination.
     pub sends: Vec<(CellName, SendContent)>,
     pub current_values: Vec<Event>,
+    /// The entries of [`cellswarm_types::history`].
+    pub history: Table,
 }
 
 impl BackupContents {
@@ -52,6 +55,10 @@ impl BackupContents {
             state_version: get_metadata(&value, MetadataKey::StateVersion),
             timers: timers.collect::<Result<_, _>>()?,
             sends: sends.collect(),
+            history: value[Section::Metadata]
+                .iter()
+                .filter(|(key, _)| is_history_key(key))
+                .collect(),
             current_values: events
                 .map(|(_, entry)| Event::decode_entry(entry))
                 .collect::<Result<_, _>>()?,
@@ -62,6 +69,7 @@ impl BackupContents {
     pub fn encode_state(&self) -> Bytes {
         let mut value = Value::default();
         value[Section::State].clone_from(&self.state);
+        value[Section::Metadata].clone_from(&self.history);
         value.encode()
     }
 }
@@ -71,7 +79,7 @@ impl Transaction<'_> {
         &mut self,
         restoration: &StateRestoration,
     ) -> Result<(), CellError> {
-        let value = Value::decode(&restoration.state).map_err(|error| {
+        let value = decode_untrusted_value(&restoration.state, Version::MAX).map_err(|error| {
             ErrorCode::InvalidRequest
                 .with_message(format!("cannot restore cell {}: {error}", self.name))
         })?;
@@ -95,6 +103,8 @@ impl Transaction<'_> {
         {
             self.set(Section::State, key, Some(Bytes::copy_from_slice(entry)));
         }
+        let now = self.clock.calendar.unix_ms;
+        restore_earlier_samples(self, &value[Section::Metadata], now);
         let deployment = restoration.deployment.max(self.get_metadata(MetadataKey::Deployment));
         self.set_metadata(MetadataKey::Deployment, deployment);
         self.set_metadata(MetadataKey::StateDeployment, restoration.state_deployment);

@@ -32,6 +32,7 @@ impl Transaction<'_> {
         self.clear_timers();
         self.clear_events();
         self.clear_errors();
+        cellswarm_types::history::delete_all_series(self);
         self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
         Ok(())
     }

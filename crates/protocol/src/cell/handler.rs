@@ -1,6 +1,7 @@
 //! Prepares a handler's run, and applies all of its effects or none.
 
 use bytes::Bytes;
+use cellswarm_types::history::check_series_changes;
 use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunKind, RunOutcome, Section};
 
 use super::timers::RetryCondition;
@@ -70,6 +71,7 @@ impl Transaction<'_> {
         }
         let admissions = self.admit_sends(&effects.sends, kind)?;
         self.check_timer_changes(&effects.timers)?;
+        check_series_changes(&self.value[Section::Metadata], &effects.series_changes)?;
         self.reserve_event_capacity(&effects.events)?;
 
         // A one-shot timer parks only the timers that were due before it.
@@ -84,6 +86,7 @@ impl Transaction<'_> {
         effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
         effects.range_writes.iter().for_each(|write| self.write_range(write));
         effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));
+        self.apply_series_changes(&effects.series_changes);
         effects.events.into_iter().for_each(|event| self.publish_event(event));
         std::iter::zip(effects.sends, admissions)
             .for_each(|(send, admission)| self.enqueue_send(send, admission));

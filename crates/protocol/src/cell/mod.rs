@@ -18,6 +18,7 @@ mod event_buffer;
 mod events;
 mod forecast;
 mod handler;
+mod history;
 pub(crate) mod inbox;
 mod operations;
 pub(crate) mod outbox;
@@ -95,6 +96,7 @@ enum MetadataKey {
     /// The first byte of the key of the last dropped command of a name. That name follows.
     DroppedCommand = 64,
     // Disk format 5 has a count of deliveries under 69.
+    // The keys of `cellswarm_types::history` start with 70 and 71.
     DeletedEvents = 62,
     /// The first byte of the key of each error record.
     Errors = 16,

@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use cellswarm_types::codec::encode;
+use cellswarm_types::history::list_series;
 use cellswarm_types::{
     CellDescription, CellError, CellResult, ErrorCode, ErrorSource, Event, Invocation, KeyState,
     Operation, ReplicaId, Request, Response, RunKind, RunOutcome, Section, SenderKind, StatePage,
@@ -96,6 +97,8 @@ impl Transaction<'_> {
                 self.read_events(*stream, *start, *current_values).map(encode_body)
             }
             Operation::AccessConsumer(request) => self.access_consumer(request).map(encode_body),
+            Operation::ListSeries => Ok(encode_body(list_series(&self.value[Section::Metadata]))),
+            Operation::ReadHistory(range) => self.read_history(range).map(encode_body),
             Operation::GetVersion => Ok(Bytes::new()),
             Operation::Inspect => Ok(encode_body(self.describe_cell())),
             Operation::Scan { prefix, after, max_bytes } => {

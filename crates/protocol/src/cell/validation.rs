@@ -1,6 +1,7 @@
 //! Checks a value from outside the swarm, so that no later operation fails to decode its entries.
 
 use cellswarm_types::codec::{DecodeError, decode};
+use cellswarm_types::history::{is_history_key, is_valid_history_entry};
 use cellswarm_types::{ErrorRecord, Event, FencingToken, Section, Value, Version};
 
 use super::MetadataKey;
@@ -78,6 +79,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         Section::Metadata if is_any_of(&[DeletedEvents]) => {
             decode::<super::event_buffer::DeletedEvents>(entry).is_ok()
         }
+        Section::Metadata if is_history_key(key) => is_valid_history_entry(key, entry),
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),
         Section::Senders if is_block_key(key) => is_valid_block(entry),

@@ -34,7 +34,7 @@ fn needs_whole_state(operation: &Operation) -> bool {
         Call { .. } | Send(_) | GetSourceProgress { .. } => false,
         GetVersion | Inspect | RaiseGeneration { .. } | ReleaseSnapshot { .. } => false,
         RetryTimer { .. } | CancelTimer { .. } | Resume => false,
-        ReadEvents { .. } | AccessConsumer(_) => false,
+        ReadEvents { .. } | AccessConsumer(_) | ListSeries | ReadHistory(_) => false,
     }
 }
 

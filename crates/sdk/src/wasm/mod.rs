@@ -54,6 +54,8 @@ mod imports {
             retries_always: bool,
         );
         pub safe fn cancel_timer(name: u64);
+        pub safe fn record_sample(name: u64, sample: f64);
+        pub safe fn delete_series(name: u64);
         pub safe fn read_time() -> u64;
         pub safe fn is_time_verified() -> bool;
         pub safe fn generate_random() -> u64;
@@ -213,6 +215,14 @@ pub fn set_timer(name: &str, method: &str, timer: Timer) {
 
 pub fn cancel_timer(name: &str) {
     imports::cancel_timer(pack_input(name));
+}
+
+pub fn record_sample(name: &str, sample: f64) {
+    imports::record_sample(pack_input(name), sample);
+}
+
+pub fn delete_series(name: &str) {
+    imports::delete_series(pack_input(name));
 }
 
 pub fn write_log(line: &str) {

@@ -39,8 +39,13 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(read_state))
         .routes(routes!(list_cells));
     // A literal segment takes precedence over `{method}`, but a method may have the same name.
-    let shadowing_paths =
-        [paths::CELL_VERSION, paths::CELL_STATE, paths::CELL_EVENTS, paths::CELL_LOGS];
+    let shadowing_paths = [
+        paths::CELL_VERSION,
+        paths::CELL_STATE,
+        paths::CELL_EVENTS,
+        paths::CELL_LOGS,
+        paths::CELL_HISTORY,
+    ];
     shadowing_paths.into_iter().fold(router, |router, path| router.route(path, post(call_cell)))
 }
 
@@ -83,7 +88,7 @@ fn convert_reply(state: &ServerState, reply: Response) -> HttpResponse {
 }
 
 /// A name can have replicas and yet the version 0, if they only store `unknown_cell` outcomes.
-fn require_existing_cell(cell: &CellName, version: u64) -> ApiResult<()> {
+pub fn require_existing_cell(cell: &CellName, version: u64) -> ApiResult<()> {
     if version == 0 {
         return Err(ErrorCode::UnknownCell
             .with_message(format!("cell {cell} does not exist"))

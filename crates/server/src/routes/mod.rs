@@ -11,6 +11,7 @@ mod dashboard;
 mod deployments;
 mod event_format;
 mod events;
+mod history;
 mod maintenance;
 mod mqtt_routes;
 mod openapi;
@@ -48,6 +49,7 @@ fn merge_routers() -> ApiRouter {
         .merge(cells::create_router())
         .merge(deployments::create_router())
         .merge(events::create_router())
+        .merge(history::create_router())
         .merge(mqtt_routes::create_router())
         .merge(sinks::create_router())
         .merge(maintenance::create_router())
