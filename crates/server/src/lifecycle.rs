@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use cellswarm_control::{Control, Deadline, load_stored_keys};
-use cellswarm_node::start_node;
+use cellswarm_node::{release_startup_pages, start_node};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -125,6 +125,7 @@ async fn serve_clients(
     let format_origin = |name| parse_origin(&format!("https://{name}:{port}")).ok();
     let named_origins = settings.tls_name.iter().filter_map(format_origin);
     let router = create_router(state.clone(), named_origins.chain(settings.allow_origin).collect());
+    release_startup_pages();
     serve_http(http_listener, router, state, settings.allow_plain_http).await;
     Ok(())
 }
