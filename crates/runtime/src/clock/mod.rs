@@ -395,7 +395,7 @@ impl NodeClock {
         self.snapshot = Arc::new(TimelineSnapshot { timestamp: now, bounds, is_complete });
 
         let summary = Summary {
-            timeline_digest: self.timelines.compute_digest(),
+            timeline_digest: self.timelines.compute_recent_digest(self.swarm_time.get_time(now)),
             epoch: self.calendar.get_epoch(),
             anchor: self.calendar.get_anchor(),
         };

@@ -27,6 +27,8 @@ const MAX_RETENTION_BONUS_MS: u64 = 120_000;
 /// This many stopped timelines stay in a full table. Each isolated node uses its own timeline, so the
 /// end of a network outage can add more recent ones than the table holds.
 const RESERVED_TIMELINE_COUNT: usize = 12;
+/// Exceeds the time in which ordinary rounds bring the last use of a timeline to every node.
+const RECENT_USE_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Timeline {
@@ -57,6 +59,12 @@ impl Timeline {
             last_use_time.saturating_sub(self.start_time).saturating_mul(RETENTION_FACTOR);
         Some(last_use_time.saturating_add(bonus_ms.min(MAX_RETENTION_BONUS_MS)))
     }
+}
+
+fn hash_timelines(timelines: impl Iterator<Item = Timeline>) -> u32 {
+    timelines.fold(0, |digest, timeline| {
+        digest ^ timeline.id.0.rotate_left(timeline.bounds.max_us.is_some().into())
+    })
 }
 
 pub(super) struct TimelineTable {
@@ -265,9 +273,16 @@ impl TimelineTable {
 
     /// Equal on nodes that know the same used timelines, and upper bounds for the same ones.
     pub fn compute_digest(&self) -> u32 {
-        self.list_used_timelines().fold(0, |digest, timeline| {
-            digest ^ timeline.id.0.rotate_left(timeline.bounds.max_us.is_some().into())
-        })
+        hash_timelines(self.list_used_timelines())
+    }
+
+    /// Like [`Self::compute_digest`], without the bounded timelines that are no longer in use. In a
+    /// full table those displace each other without end, as their heartbeats age and return.
+    pub fn compute_recent_digest(&self, time: SwarmTime) -> u32 {
+        let min_use_time = Some(time.saturating_sub(RECENT_USE_MS));
+        hash_timelines(self.list_used_timelines().filter(|timeline| {
+            timeline.last_use_time >= min_use_time || timeline.bounds.max_us.is_none()
+        }))
     }
 
     fn find_timeline(&self, id: TimelineId) -> Option<&Timeline> {

@@ -23,3 +23,4 @@ mod seeds;
 mod site;
 mod subscriptions;
 mod uplink;
+mod wear;
