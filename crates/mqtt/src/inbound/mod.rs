@@ -8,6 +8,7 @@
 //!
 //! A publish that calls nothing is acknowledged only after a quorum read has confirmed the catalog.
 
+mod acknowledgements;
 mod call_order;
 mod calls;
 mod pinned_routes;
@@ -69,10 +70,8 @@ const MAX_STALLED_PUBLISHES: usize = MAX_PENDING_PUBLISHES.get() as usize - MIN_
 const CALL_OVERHEAD_BYTES: usize = 1024;
 /// One small publish needs none of the token's budget, so a flood cannot block its other devices.
 const UNRESERVED_BYTES: usize = CALL_OVERHEAD_BYTES + 512;
-/// Acknowledgements are sent in order of arrival, except that they pass a publish of this age.
+/// From this age on, a publish is stalled, and every acknowledgement may pass it.
 const MAX_BLOCKING_TIME: Duration = Duration::from_secs(1);
-/// How long a stalled publish whose calls have ended waits for the confirmation of its routes.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Resolution = (Box<Publish>, Progress, Arc<RouteTable>, RouteResults<ResolvedCall>);
 
@@ -372,8 +371,9 @@ impl PublishQueue {
         self.arrival_count += 1;
         let mut progress =
             Progress { arrival_index: self.arrival_count, expiry, ..Progress::default() };
+        self.resends.record_publish(&publish, link.now);
         if self.is_answered_resend(&publish) {
-            // A second answer could acknowledge a new publish that reuses the packet ID.
+            self.repeat_ignored_acknowledgement(link, &publish);
         } else if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id)
             && !self.receipts.insert_packet_id(packet_id)?
         {
@@ -894,64 +894,6 @@ impl PublishQueue {
         }
     }
 
-    fn send_acknowledgements(&mut self, link: &mut Link) {
-        let mut index = 0;
-        while let Some(pending) = self.pending.get(index) {
-            let unblock_time = pending.arrival_time + MAX_BLOCKING_TIME;
-            if self.settle_publish(link, index) {
-                let pending = self.remove_publish(index);
-                if index > 0 || self.call_order.is_some() {
-                    let order = self.call_order.get_or_insert_default();
-                    for &cell in &pending.progress.called_cells {
-                        order.record_call(cell, pending.progress.arrival_index);
-                    }
-                }
-                self.acknowledge_publish(link, pending);
-            } else if index > 0 || unblock_time <= link.now {
-                index += 1;
-            } else {
-                return link.request_wake(unblock_time);
-            }
-        }
-        if self.pending.is_empty() {
-            self.pending.shrink_to(4);
-            self.next_stall_time = None;
-            self.call_order.take_if(|_| self.resolution.is_none());
-        }
-    }
-
-    /// Takes the steps that precede an acknowledgement. Returns true if it may be sent.
-    fn settle_publish(&mut self, link: &mut Link, index: usize) -> bool {
-        let pending = &mut self.pending[index];
-        if pending.open_call_count > 0 || pending.needs_receipt {
-            return false;
-        }
-        let is_confirmed = self.route_check.is_confirmed(pending.arrival_time);
-        match &mut pending.route_state {
-            RouteState::Outdated => return false,
-            RouteState::Unconfirmed(_) if !is_confirmed => return false,
-            RouteState::Suspect(deadline) if !is_confirmed => {
-                let deadline = *deadline.get_or_insert(link.now + CONFIRMATION_TIMEOUT);
-                if link.now < deadline {
-                    link.request_wake(deadline);
-                    return false;
-                }
-            }
-            _ => {}
-        }
-        pending.accept_routes(&link.session);
-        if pending.failure_revision.is_none()
-            && let Some((reason, packet_id)) =
-                pending.get_final_failure(link).zip(pending.publish.packet_id)
-        {
-            let time = link.session.server.get_swarm_time();
-            let receipt = Receipt::new(&pending.publish, pending.sequences.start, time);
-            pending.failure_revision =
-                Some(self.receipts.store_failure(&mut link.record, packet_id, receipt, reason));
-        }
-        pending.failure_revision.is_none_or(|revision| link.record.is_committed(revision))
-    }
-
     fn remove_publish(&mut self, index: usize) -> PendingPublish {
         let pending = self.pending.remove(index).expect("the index is in range");
         if pending.is_stalled {
@@ -963,30 +905,6 @@ impl PublishQueue {
             self.window.record_completion(pending.byte_count);
         }
         pending
-    }
-
-    fn acknowledge_publish(&mut self, link: &mut Link, pending: PendingPublish) {
-        let Some(packet_id) = pending.publish.packet_id else { return };
-        let Progress { drop_reason, has_committed_call, resend_count, .. } = pending.progress;
-        let reason =
-            drop_reason.filter(|reason| is_failure_code(reason.code) || !has_committed_call);
-        let reason_code = reason.as_ref().map_or(PublishAckReason::Success, |reason| reason.code);
-        let reason_string = reason.map(|reason| {
-            reason.message.replace(crate::pattern::is_disallowed_character, " ").into()
-        });
-        let ack = PublishAck { packet_id, reason_code, reason_string, properties: Vec::new() };
-        if pending.publish.qos == QoS::AtLeastOnce {
-            self.resends.record_acknowledgement(&pending.publish, link.now);
-            link.packets.queue_packet(Packet::PublishAck(ack));
-            return;
-        }
-        let is_failure = pending.failure_revision.is_some();
-        self.receipts.record_acknowledgement(packet_id, is_failure, pending.publish.dup);
-        // A failure frees the packet ID, so a second one could refuse a new publish.
-        let copy_count = if is_failure { 1 } else { usize::from(resend_count) + 1 };
-        for ack in std::iter::repeat_n(ack, copy_count) {
-            link.packets.queue_packet(Packet::PublishReceived(ack));
-        }
     }
 }
 
