@@ -5,6 +5,9 @@
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+/// The last field of `struct tcp_info` that is read.
+const TOTAL_RETRANS_INDEX: usize = 25;
+
 /// With the default of 200 ms, each lost packet makes a message late. Kernels before 6.15
 /// refuse the option, and need `rto_min` on their route instead. See journal/batched-wake-ups.md.
 ///
@@ -24,14 +27,23 @@ pub fn shorten_retransmission_timeout(socket: &impl AsRawFd) {
 
 /// Returns the time since the kernel last received data on `socket`, whether or not it was read.
 pub fn read_input_age(socket: &impl AsRawFd) -> Option<Duration> {
-    /// The position of `tcpi_last_data_recv` in `struct tcp_info`, which Linux only extends.
-    const FIELD_INDEX: usize = 13;
-    let mut info = [0u32; FIELD_INDEX + 1];
+    const LAST_DATA_RECV_INDEX: usize = 13;
+    read_info_field(socket, LAST_DATA_RECV_INDEX).map(|age_ms| Duration::from_millis(age_ms.into()))
+}
+
+/// Returns how many segments the kernel has sent again on `socket`.
+pub fn count_retransmissions(socket: &impl AsRawFd) -> Option<u32> {
+    read_info_field(socket, TOTAL_RETRANS_INDEX)
+}
+
+/// `index` counts the 32-bit words of `struct tcp_info`, which Linux only extends.
+fn read_info_field(socket: &impl AsRawFd, index: usize) -> Option<u32> {
+    let mut info = [0u32; TOTAL_RETRANS_INDEX + 1];
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (socket, pointer) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
     // SAFETY: `pointer` is valid for `length` bytes, and `socket` is open.
     let status = unsafe {
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &raw mut length)
     };
-    (status == 0).then(|| Duration::from_millis(info[FIELD_INDEX].into()))
+    (status == 0).then_some(info[index])
 }

@@ -2,12 +2,12 @@
 
 mod degraded;
 mod goodput;
+mod relays;
 mod windows;
 
 use std::ops::Range;
 
 use cellswarm_client::ErrorCode;
-use cellswarm_load::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
 use serde::Serialize;
 
 pub use self::windows::sum_checked_intervals;
@@ -80,11 +80,9 @@ pub fn list_verdicts(results: &Results) -> Vec<Verdict> {
                     windows::check_windows(results, index).filter(|_| scenario.checks_latency),
                 );
             }
-            // After a fault, a relay that reconnects gets only its current command.
-            let checks_commands = load.devices_per_board > 0
-                && list_exempt_periods(scenario).is_empty()
-                && degradations.is_empty();
-            verdicts.extend(checks_commands.then(|| check_relays(results, index)));
+            if load.devices_per_board > 0 {
+                verdicts.push(relays::check_relays(results, index, !degradations.is_empty()));
+            }
         } else if load.role == LoadRole::Overload {
             verdicts.push(check_overload(results, index));
             verdicts.extend(load.measures_capacity.then(|| goodput::check_goodput(results, index)));
@@ -401,24 +399,6 @@ fn check_overload(results: &Results, load_index: usize) -> Verdict {
     let has_passed =
         100.0 * worst / best >= MIN_GOODPUT_PERCENT && refused_percent >= MIN_REFUSED_PERCENT;
     Verdict { check: "overload", has_passed, details }
-}
-
-fn check_relays(results: &Results, load_index: usize) -> Verdict {
-    let statistics = &results.loads[load_index].statistics;
-    let [expected_count, received_count, on_time_count] =
-        [COMMANDS_EXPECTED, COMMANDS_RECEIVED, COMMANDS_ON_TIME]
-            .map(|name| statistics.get(name).copied().unwrap_or(f64::NAN));
-    let late_percent = 100.0 * (1.0 - on_time_count / expected_count);
-    let details = format!(
-        "{received_count} of {expected_count} arrived; {late_percent:.2}% were not at the relay \
-         within 250 ms of the publish"
-    );
-    let is_on_time = late_percent <= MAX_LATE_PERCENT || !results.scenario.checks_latency;
-    Verdict {
-        check: "relay commands",
-        has_passed: received_count >= expected_count && is_on_time,
-        details,
-    }
 }
 
 /// A publish at QoS 0 has no answer, so only the final counters show its effect.

@@ -39,6 +39,15 @@ pub async fn open_mqtt_stream(
     Ok(stream)
 }
 
+/// Returns `None` on a system that does not report the count.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(super) fn count_retransmissions(stream: &MqttStream) -> Option<u32> {
+    #[cfg(target_os = "linux")]
+    return cellswarm_api::tcp::count_retransmissions(stream.get_ref());
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
 /// Returns a publish with QoS 1, or with QoS 0 if `packet_id` is `None`.
 pub fn build_publish(topic: String, payload: String, packet_id: Option<NonZeroU16>) -> Packet {
     Packet::from(Publish {

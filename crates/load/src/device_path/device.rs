@@ -19,7 +19,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::DeviceSettings;
-use super::connection::{KEEP_ALIVE_SECONDS, MqttStream, build_publish, open_mqtt_stream};
+use super::connection::{
+    KEEP_ALIVE_SECONDS, MqttStream, build_publish, count_retransmissions, open_mqtt_stream,
+};
 use super::relay_log::RelayLog;
 
 /// The requests that wait for the connection.
@@ -38,20 +40,25 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub(super) enum Action {
-    Publish { topic: String, payload: String },
+    Publish { topic: String, payload: String, causes_command: bool },
     Subscribe { filter: String },
 }
 
 /// A dropped sender means that the connection failed after the packet was written.
 pub(super) enum Outcome {
-    /// The request was acknowledged, or written at QoS 0.
-    Completed,
+    /// The request was acknowledged, or written at QoS 0. `is_timed` means that it causes a command,
+    /// and that its connection has retransmitted nothing in the meantime.
+    Completed {
+        is_timed: bool,
+    },
     NotSent,
 }
 
 pub(super) struct Request {
     pub action: Action,
     pub queued_at: Instant,
+    /// That of its connection when it was written, if it causes a command.
+    pub retransmission_count: Option<u32>,
     pub outcome: oneshot::Sender<Outcome>,
 }
 
@@ -84,6 +91,10 @@ struct Device {
     node_index: Rc<Cell<usize>>,
     requests: mpsc::Receiver<Request>,
     filters: Vec<String>,
+    /// The filters of this connection that await their SUBACK.
+    unconfirmed_filters: HashMap<NonZeroU16, String>,
+    /// Each connection has its own, which the relay log keeps.
+    last_read_time: Rc<Cell<Instant>>,
     unacknowledged: HashMap<NonZeroU16, Request>,
     last_packet_id: NonZeroU16,
 }
@@ -105,6 +116,8 @@ pub(super) fn start_device(
         node_index,
         requests,
         filters: Vec::new(),
+        unconfirmed_filters: HashMap::new(),
+        last_read_time: Rc::new(Instant::now().into()),
         unacknowledged: HashMap::new(),
         last_packet_id: NonZeroU16::MAX,
     };
@@ -135,9 +148,14 @@ impl Device {
         let client_id = format!("device-{:016x}", self.id);
         let opening = open_mqtt_stream(address, &self.settings.token, &client_id);
         let mut stream = timeout(CONNECT_TIMEOUT, opening).await??;
+        self.last_read_time = Rc::new(Instant::now().into());
+        self.unconfirmed_filters.clear();
         for filter in self.filters.clone() {
-            stream.feed(build_subscribe(filter, self.allocate_packet_id())).await?;
+            let packet_id = self.allocate_packet_id();
+            self.unconfirmed_filters.insert(packet_id, filter.clone());
+            stream.feed(build_subscribe(filter, packet_id)).await?;
         }
+        self.unacknowledged.values_mut().for_each(|request| request.retransmission_count = None);
         let mut requests = Vec::from_iter(&self.unacknowledged);
         requests.sort_by_key(|(_, request)| request.queued_at);
         for (&packet_id, request) in requests {
@@ -151,7 +169,7 @@ impl Device {
         let mut liveness_checks = interval(LIVENESS_CHECK_INTERVAL);
         liveness_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silence_start, mut is_ping_pending) = (Instant::now(), false);
-        let (mut last_write_time, mut last_read_time) = (silence_start, silence_start);
+        let mut last_write_time = silence_start;
         loop {
             if !stream.write_buffer().is_empty() {
                 timeout(RESPONSE_TIMEOUT, stream.flush()).await??;
@@ -166,7 +184,7 @@ impl Device {
                 biased;
                 packet = stream.next() => {
                     (silence_start, is_ping_pending) = (Instant::now(), false);
-                    last_read_time = silence_start;
+                    self.last_read_time.set(silence_start);
                     let packet = packet.context("the node closed the connection")??.0;
                     self.handle_packet(&mut stream, packet).await?;
                 }
@@ -174,7 +192,8 @@ impl Device {
                     let silence = if is_waiting { now - silence_start } else { Duration::ZERO };
                     ensure!(silence < RESPONSE_TIMEOUT, "no response for {silence:.1?}");
                     let is_idle = (now - last_write_time).as_secs() >= KEEP_ALIVE_SECONDS.into()
-                        || self.settings.use_qos_0 && now - last_read_time > QOS_0_PING_INTERVAL;
+                        || self.settings.use_qos_0
+                            && now - self.last_read_time.get() > QOS_0_PING_INTERVAL;
                     if !is_ping_pending && (is_idle || silence > PING_DELAY) {
                         is_ping_pending = true;
                         stream.feed(Packet::PingRequest).await?;
@@ -215,13 +234,18 @@ impl Device {
         }
         let packet_id = self.allocate_packet_id();
         let packet = self.build_packet(request.action.clone(), packet_id);
-        if let Action::Subscribe { filter } = &request.action
-            && !self.filters.contains(filter)
-        {
-            self.filters.push(filter.clone());
+        match &request.action {
+            Action::Subscribe { filter } if !self.filters.contains(filter) => {
+                self.filters.push(filter.clone());
+                self.unconfirmed_filters.insert(packet_id, filter.clone());
+            }
+            Action::Publish { causes_command: true, .. } => {
+                request.retransmission_count = count_retransmissions(stream)
+            }
+            _ => {}
         }
         if self.settings.use_qos_0 && matches!(packet, Packet::Publish(_)) {
-            let _ = request.outcome.send(Outcome::Completed);
+            let _ = request.outcome.send(Outcome::Completed { is_timed: false });
         } else {
             self.unacknowledged.insert(packet_id, request);
         }
@@ -230,7 +254,7 @@ impl Device {
 
     fn build_packet(&self, action: Action, packet_id: NonZeroU16) -> Packet {
         match action {
-            Action::Publish { topic, payload } => {
+            Action::Publish { topic, payload, .. } => {
                 build_publish(topic, payload, (!self.settings.use_qos_0).then_some(packet_id))
             }
             Action::Subscribe { filter } => build_subscribe(filter, packet_id),
@@ -244,8 +268,14 @@ impl Device {
             }
             Packet::PublishAck { packet_id } | Packet::SubscribeAck { packet_id, .. } => {
                 self.group.live_nodes.borrow_mut().insert(self.node_index.get(), Instant::now());
-                if let Some(Request { outcome, .. }) = self.unacknowledged.remove(&packet_id) {
-                    let _ = outcome.send(Outcome::Completed);
+                if let Some(filter) = self.unconfirmed_filters.remove(&packet_id) {
+                    let last_read_time = self.last_read_time.clone();
+                    self.group.relay_log.borrow_mut().record_subscription(filter, last_read_time);
+                }
+                if let Some(request) = self.unacknowledged.remove(&packet_id) {
+                    let is_timed = (request.retransmission_count)
+                        .is_some_and(|count| count_retransmissions(stream) == Some(count));
+                    let _ = request.outcome.send(Outcome::Completed { is_timed });
                 }
             }
             Packet::Publish(publish) => {

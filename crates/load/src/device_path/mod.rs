@@ -16,7 +16,10 @@ use anyhow::{Result, ensure};
 use cellswarm_client::{ClientConfig, ClientError, ErrorCode, Protocol, Reply};
 use cellswarm_types::{CellName, compute_trace_id};
 pub use connection::{MqttStream, build_publish, open_mqtt_stream};
-pub use relay_log::{COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED};
+pub use relay_log::{
+    COMMANDS_EXPECTED, COMMANDS_ON_TIME, COMMANDS_RECEIVED, COMMANDS_SKIPPED, COMMANDS_UNDELIVERED,
+    COMMANDS_WHILE_DISCONNECTED, INGRESS_LATENCY_BUCKETS_MS,
+};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,7 +35,7 @@ pub const DEFAULT_DEVICES_PER_NODE: usize = 30;
 /// The error code of a publish without a message ID whose connection ended before the PUBACK.
 const CONNECTION_LOST: &str = "connection_lost";
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(60);
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
+const COMMAND_TIMEOUT: Duration = Duration::from_millis(relay_log::COMMAND_TIMEOUT_MS);
 const COMMAND_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// In hundredths of a degree. `sensor.ts` emits a command above `COMMAND_TEMPERATURE`.
 const TEMPERATURES: Range<u32> = 2001..3001;
@@ -254,12 +257,17 @@ impl<T> DeviceTarget<T> {
         )
     }
 
+    fn format_relay_topic(&self, cell_number: u64) -> String {
+        format!("cells/{}/events/relay", self.format_cell_name(cell_number))
+    }
+
     async fn subscribe_relay(&self, cell_number: u64) -> Result<(), Failure> {
         if !self.settings.has_relays {
             return Ok(());
         }
-        let filter = format!("cells/{}/events/relay", self.format_cell_name(cell_number));
-        self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await
+        let filter = self.format_relay_topic(cell_number);
+        self.run_action(self.get_device(cell_number, 0), Action::Subscribe { filter }).await?;
+        Ok(())
     }
 
     async fn publish_reading(&self, cell_number: u64, probe: usize) -> Result<(), Failure> {
@@ -274,7 +282,9 @@ impl<T> DeviceTarget<T> {
             Some((traces, compute_trace_id(cell.id(), payload.as_bytes())?, SystemTime::now()))
         });
         let device = self.get_device(cell_number, 1 + probe);
-        self.run_action(device, Action::Publish { topic, payload }).await?;
+        let causes_command = self.settings.has_relays && temperature > COMMAND_TEMPERATURE;
+        let is_timed =
+            self.run_action(device, Action::Publish { topic, payload, causes_command }).await?;
         if let Some((traces, trace_id, published_at)) = trace {
             let _ = traces.send(PublishTrace {
                 trace_id,
@@ -282,20 +292,24 @@ impl<T> DeviceTarget<T> {
                 acknowledged_at: SystemTime::now(),
             });
         }
-        relay_log.borrow_mut().expected_count +=
-            u64::from(self.settings.has_relays && temperature > COMMAND_TEMPERATURE);
+        if causes_command {
+            let topic = self.format_relay_topic(cell_number);
+            relay_log.borrow_mut().record_reading(topic, time_ms, is_timed);
+        }
         Ok(())
     }
 
-    async fn run_action(&self, device: &DeviceHandle, action: Action) -> Result<(), Failure> {
+    /// Returns the field of [`Outcome::Completed`].
+    async fn run_action(&self, device: &DeviceHandle, action: Action) -> Result<bool, Failure> {
         let (outcome, receiver) = oneshot::channel();
-        let request = Request { action, queued_at: Instant::now(), outcome };
+        let request =
+            Request { action, queued_at: Instant::now(), retransmission_count: None, outcome };
         let outcome = match device.requests.try_send(request) {
             Ok(()) => timeout(ACKNOWLEDGEMENT_TIMEOUT, receiver).await,
             Err(_) => Ok(Ok(Outcome::NotSent)),
         };
         let (code, is_outcome_unknown) = match outcome {
-            Ok(Ok(Outcome::Completed)) => return Ok(()),
+            Ok(Ok(Outcome::Completed { is_timed })) => return Ok(is_timed),
             Ok(Ok(Outcome::NotSent)) => (ErrorCode::Overloaded.as_str(), false),
             Ok(Err(_)) => (CONNECTION_LOST, true),
             Err(_) => (ErrorCode::Unavailable.as_str(), true),
@@ -367,8 +381,9 @@ impl<T: Target<Write: Send> + Send> Target for DeviceTarget<T> {
     }
 
     fn list_statistics(&self) -> Vec<(&'static str, u64)> {
-        let reconnects = ("reconnects", self.group.reconnect_count.get());
-        self.group.relay_log.borrow().list_statistics().chain([reconnects]).collect()
+        let mut statistics = self.group.relay_log.borrow().list_statistics();
+        statistics.push(("reconnects", self.group.reconnect_count.get()));
+        statistics
     }
 
     async fn wait_for_effects(&self) {
@@ -376,6 +391,7 @@ impl<T: Target<Write: Send> + Send> Target for DeviceTarget<T> {
         while self.group.relay_log.borrow().has_missing_commands() && Instant::now() < deadline {
             sleep(COMMAND_POLL_INTERVAL).await;
         }
+        self.group.relay_log.borrow_mut().classify_missing_commands();
     }
 
     fn find_violation(&self) -> Option<String> {

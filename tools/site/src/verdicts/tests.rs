@@ -271,6 +271,36 @@ fn detects_a_lost_publish_at_qos_0() {
 }
 
 #[test]
+fn detects_a_command_that_a_subscribed_relay_has_missed() {
+    use cellswarm_load::*;
+    // The first fault is the strip loss, and the second the partition.
+    for (name, fault_count, expected_checks) in [
+        (COMMANDS_SKIPPED, 2, vec!["relay commands"]),
+        (COMMANDS_UNDELIVERED, 2, vec![]),
+        (COMMANDS_UNDELIVERED, 1, vec!["relay commands"]),
+        (COMMANDS_WHILE_DISCONNECTED, 1, vec![]),
+        (COMMANDS_WHILE_DISCONNECTED, 0, vec!["relay commands"]),
+    ] {
+        let failed_checks = list_failed_checks(|results| {
+            results.scenario.faults.truncate(fault_count);
+            results.scenario.loads[0].devices_per_board = 1;
+            let counts = [
+                (COMMANDS_EXPECTED, 1000.0),
+                (COMMANDS_ON_TIME, 999.0),
+                (COMMANDS_SKIPPED, 0.0),
+                (COMMANDS_UNDELIVERED, 0.0),
+                (COMMANDS_WHILE_DISCONNECTED, 0.0),
+                (name, 1.0),
+            ];
+            results.loads[0]
+                .statistics
+                .extend(counts.map(|(name, count)| (name.to_owned(), count)));
+        });
+        assert_eq!(failed_checks, expected_checks, "{name} with {fault_count} faults");
+    }
+}
+
+#[test]
 fn detects_a_status_that_overstates_the_tolerance() {
     let failed_checks = list_failed_checks(|results| results.strip_tolerance.reported_count = 1);
     assert_eq!(failed_checks, ["status"]);
