@@ -33,7 +33,8 @@ async fn counts_each_sample_once_through_failovers() {
         wait_until(|| send_reading(&swarm).status == 200);
         if sequence % 3 == 0 {
             let host = swarm.run_command("cell inspect bed/a").unwrap()["host"].clone();
-            let index = swarm.cluster.nodes.iter().position(|node| node.options.name == host).unwrap();
+            let index =
+                swarm.cluster.nodes.iter().position(|node| node.options.name == host).unwrap();
             swarm.restart_node(index, "/readyz");
             wait_until(|| send_reading(&swarm).status == 200);
         }

@@ -5,59 +5,24 @@
 //! A message is never applied twice and never silently dropped, and the section's size is bounded.
 //! So whatever is forgotten about a sequence turns into an explicit error for its retries.
 
-use std::mem::{Discriminant, discriminant};
-
 use bytes::Bytes;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, ErrorCode, MessageId, Operation, Request, Section, SendAttempt, SenderId,
-    SenderKind, SequenceDetails, codec,
+    CellError, ErrorCode, MessageId, Operation, Request, SendAttempt, SenderId, SenderKind,
+    SequenceDetails, codec,
 };
-use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::reply_list::PayloadHash;
-use super::sender_compaction::{EvictionClass, SenderKey, get_sender_key};
+use super::sender_cache::Sender;
+use super::sender_compaction::{EvictionClass, get_sender_key};
 use super::sender_entry::SenderEntry;
 use super::{Answer, MetadataKey, Step, Transaction};
 
 /// A longer reply is stored at once, so that compaction keeps the section's size bounded.
 const MAX_CACHED_REPLY_BYTES: usize = 1024;
 
-/// The decoded entries of one run of requests, so that each is decoded and encoded once.
-///
-/// [`Transaction::store_sender_entries`] must empty it before the value is proposed.
-#[derive(Default)]
-pub(crate) struct SenderCache {
-    entries: Vec<CachedEntry>,
-    indexes: FxHashMap<(SenderId, Discriminant<SenderKind>), usize>,
-}
-
-struct CachedEntry {
-    key: SenderKey,
-    entry: SenderEntry,
-    is_changed: bool,
-}
-
-impl SenderCache {
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    fn find_index(&self, id: &MessageId) -> Option<usize> {
-        self.indexes.get(&(id.sender, discriminant(&id.kind))).copied()
-    }
-
-    /// Returns the index of the new entry.
-    fn insert_entry(&mut self, id: &MessageId, entry: SenderEntry) -> usize {
-        let index = self.entries.len();
-        self.indexes.insert((id.sender, discriminant(&id.kind)), index);
-        self.entries.push(CachedEntry { key: get_sender_key(id), entry, is_changed: false });
-        index
-    }
-}
-
-fn hash_operation(operation: &Operation) -> PayloadHash {
+pub(super) fn hash_operation(operation: &Operation) -> PayloadHash {
     let hash = match operation {
         Operation::Call { method, payload, .. } => {
             xxh3_64_with_seed(payload, xxh3_64(method.as_bytes()))
@@ -78,9 +43,8 @@ impl Transaction<'_> {
         if let SenderKind::Connection { predecessor: Some(sequence), .. } = id.kind
             && !self.is_sequence_settled(id, sequence)
         {
-            let index = self.load_sender_entry(id);
-            let last_sequence =
-                index.map_or(0, |index| self.senders.entries[index].entry.get_highest_sequence());
+            let cached = self.load_sender_entry(Sender::from_message_id(id));
+            let last_sequence = cached.map_or(0, |cached| cached.entry.get_highest_sequence());
             return Some(Step::AwaitPredecessor { last_sequence });
         }
         let Answer { is_duplicate, result, .. } =
@@ -99,11 +63,37 @@ impl Transaction<'_> {
     ) -> Answer {
         if let Some(id) = &request.message_id {
             let payload_hash = hash_operation(&request.operation);
-            for id in std::iter::once(id).chain(request.original_id.as_deref()) {
+            // In this order, the two IDs of a publish share most of a record of the log.
+            for id in request.original_id.as_deref().into_iter().chain([id]) {
                 self.record_message(id, payload_hash, &result);
             }
         }
         self.create_answer(result)
+    }
+
+    /// Settles the IDs of a request whose outcome follows later. Until
+    /// [`Self::record_deferred_result`], `deduplicate_request` answers it with `already_applied`.
+    #[expect(dead_code, reason = "no handler can defer its reply yet")]
+    pub(super) fn record_deferral(&mut self, request: &Request) {
+        for id in request.message_id.iter().chain(request.original_id.as_deref()) {
+            self.change_sender_entry(id, None);
+        }
+    }
+
+    /// Stores the outcome of a request that was passed to [`Self::record_deferral`], under `ids`.
+    #[expect(dead_code, reason = "no handler can defer its reply yet")]
+    pub(super) fn record_deferred_result<'a>(
+        &mut self,
+        ids: impl Iterator<Item = &'a MessageId>,
+        payload_hash: PayloadHash,
+        result: &Result<Bytes, CellError>,
+    ) {
+        for id in ids {
+            // A sender that was removed meanwhile may have started its sequences anew.
+            if self.is_sequence_settled(id, id.sequence) {
+                self.change_sender_entry(id, Some((payload_hash, result)));
+            }
+        }
     }
 
     /// Returns the outcome that a release with disk format 1 or 2 has stored for `send`.
@@ -115,29 +105,20 @@ impl Transaction<'_> {
             return None;
         }
         let id = MessageId::new(SenderId(!send.source.id().0), send.sequence);
-        let index = self.load_sender_entry(&id)?;
-        let entry = &self.senders.entries[index].entry;
+        let entry = &self.load_sender_entry(Sender::from_message_id(&id))?.entry;
         match entry.replies.find_reply(send.sequence) {
             Some(reply) => Some(reply.to_answer().1.result),
             None => entry.is_settled(send.sequence).then(|| Ok(Bytes::new())),
         }
     }
 
-    /// Returns the cache index of the entry of the sender of `id`, if it has an entry.
-    fn load_sender_entry(&mut self, id: &MessageId) -> Option<usize> {
-        self.senders.find_index(id).or_else(|| {
-            let bytes = self.value[Section::Senders].get(&get_sender_key(id))?;
-            Some(self.senders.insert_entry(id, SenderEntry::decode_stored(bytes)))
-        })
-    }
-
     /// True if the message `sequence` of the sender of `id` can no longer take effect.
     pub(super) fn is_sequence_settled(&mut self, id: &MessageId, sequence: u64) -> bool {
-        self.load_sender_entry(id).is_some_and(|index| {
-            let CachedEntry { key, entry, .. } = &self.senders.entries[index];
-            entry.is_settled(sequence)
-                || self.find_block_reply(key, entry.blocks, sequence).is_some()
-        })
+        let sender = Sender::from_message_id(id);
+        let Some(cached) = self.load_sender_entry(sender) else { return false };
+        let blocks = cached.entry.blocks;
+        cached.entry.is_settled(sequence)
+            || self.find_block_reply(sender, blocks, sequence).is_some()
     }
 
     /// Returns the answer for a message that must not run, or `None` for a new message.
@@ -145,21 +126,25 @@ impl Transaction<'_> {
         if is_mutation_active("skip_deduplication") {
             return None;
         }
-        let index = self.load_sender_entry(id);
+        let sender = Sender::from_message_id(id);
         let is_plain = id.kind == SenderKind::Client && id.since.is_none();
-        if index.is_none()
+        if self.load_sender_entry(sender).is_none()
             && is_plain
             && let Err(error) = self.admit_plain_sender()
         {
             return Some(self.create_answer(Err(error)));
         }
-        let entry = match index {
-            Some(index) => &self.senders.entries[index].entry,
+        let entry = match self.senders.entries.get(&sender) {
+            Some(cached) => &cached.entry,
             None => &self.create_sender_entry(id),
         };
         let reply = match entry.replies.find_reply(id.sequence) {
             Some(reply) => Some(reply.to_answer()),
-            None => self.find_block_reply(&get_sender_key(id), entry.blocks, id.sequence),
+            None => self.find_block_reply(sender, entry.blocks, id.sequence).or_else(|| {
+                entry
+                    .is_settled(id.sequence)
+                    .then(|| self.find_logged_reply(sender, id.sequence))?
+            }),
         };
         let (code, reason) = match reply {
             Some((stored_hash, answer)) if stored_hash == payload_hash => return Some(answer),
@@ -206,57 +191,58 @@ impl Transaction<'_> {
         payload_hash: PayloadHash,
         result: &Result<Bytes, CellError>,
     ) {
-        let stored_index = self.load_sender_entry(id);
-        let index = stored_index.unwrap_or_else(|| {
-            let entry = self.create_sender_entry(id);
-            self.senders.insert_entry(id, entry)
+        let is_logged = result.as_ref().is_ok_and(|body| {
+            body.len() <= MAX_CACHED_REPLY_BYTES && self.try_log_message(id, payload_hash, body)
         });
-        let now_s = self.get_time_s();
-        let CachedEntry { key, entry, is_changed } = &mut self.senders.entries[index];
-        let previous_class = stored_index.and(EvictionClass::from_entry(key, entry));
-        // MQTT passes no reply on to its client.
-        let is_mqtt = matches!(id.kind, SenderKind::Connection { .. } | SenderKind::Session { .. });
-        let result = if is_mqtt && result.is_ok() { &Ok(Bytes::new()) } else { result };
-        let (previous_floor, previous_time_s) = (entry.floor, entry.activity.time_s);
-        entry.add_reply(id, self.new_version, now_s, payload_hash, result);
-        let may_release_block = previous_floor < entry.floor || previous_time_s < now_s;
-        (*is_changed, self.is_changed) = (true, true);
+        if !is_logged {
+            self.change_sender_entry(id, Some((payload_hash, result)));
+        }
+    }
 
-        let class = EvictionClass::from_entry(key, entry);
+    /// Adds the message `id` to the entry of its sender, with its `outcome` if it has one yet.
+    fn change_sender_entry(
+        &mut self,
+        id: &MessageId,
+        outcome: Option<(PayloadHash, &Result<Bytes, CellError>)>,
+    ) {
+        let (sender, key) = (Sender::from_message_id(id), get_sender_key(id));
+        let is_new = self.load_sender_entry(sender).is_none();
+        if is_new {
+            self.insert_sender_entry(sender, self.create_sender_entry(id));
+        }
+        let now_s = self.get_time_s();
+        let time_s = now_s.max(id.kind.issued_at_s().unwrap_or(0));
+        let entry = &mut self.senders.change_entry(sender).entry;
+        let previous_class = EvictionClass::from_entry(&key, entry).filter(|_| !is_new);
+        let (previous_floor, previous_time_s) = (entry.floor, entry.activity.time_s);
+        let mut is_long = false;
+        match outcome {
+            Some((payload_hash, result)) => {
+                let is_omitted = result.is_ok() && !sender.needs_reply_body();
+                let result = if is_omitted { &Ok(Bytes::new()) } else { result };
+                is_long = result.as_ref().is_ok_and(|body| body.len() > MAX_CACHED_REPLY_BYTES);
+                entry.add_reply(id, self.new_version, time_s, payload_hash, result);
+            }
+            None => entry.add_sequence(id.sequence, id.retry_window, self.new_version, time_s),
+        }
+        entry.is_short_lived &= id.since.is_some();
+        let may_release_block = previous_floor < entry.floor || previous_time_s < now_s;
+        self.is_changed = true;
+
+        let class = EvictionClass::from_entry(&key, entry);
         if entry.needs_block() || (may_release_block && entry.blocks.count > 0) {
-            let (key, mut entry) = (key.clone(), std::mem::take(entry));
+            let mut entry = std::mem::take(entry);
             self.archive_replies(&key, &mut entry, id.retry_window.is_some());
-            self.senders.entries[index].entry = entry;
+            self.senders.change_entry(sender).entry = entry;
         }
         if class != previous_class {
             self.adjust_sender_count(previous_class, -1);
             self.adjust_sender_count(class, 1);
         }
         // The limits on senders count the stored entries.
-        if stored_index.is_none()
-            || class != previous_class
-            || result.as_ref().is_ok_and(|body| body.len() > MAX_CACHED_REPLY_BYTES)
-        {
+        if is_new || class != previous_class || is_long {
             self.store_sender_entries();
         }
-    }
-
-    /// Moves the cached entries into the value. Their messages have created versions that are not
-    /// proposed yet, so this creates no further one.
-    pub fn store_sender_entries(&mut self) {
-        let was_changed = std::mem::take(&mut self.is_changed);
-        for CachedEntry { key, entry, is_changed } in std::mem::take(self.senders).entries {
-            if is_changed {
-                self.set(Section::Senders, &key, Some(entry.encode()));
-            }
-        }
-        if self.is_changed {
-            self.sweep_senders();
-            if self.needs_compaction() {
-                self.compact_senders();
-            }
-        }
-        self.is_changed = was_changed;
     }
 
     fn adjust_sender_count(&mut self, class: Option<EvictionClass>, difference: isize) {

@@ -27,8 +27,11 @@ mod reply_blocks;
 mod reply_list;
 pub(crate) mod restoration;
 pub(crate) mod send_cycles;
+mod sender_cache;
 mod sender_compaction;
 mod sender_entry;
+mod sender_log;
+mod sender_segment;
 mod sender_sweep;
 mod session_quota;
 pub(crate) mod timers;
@@ -45,10 +48,10 @@ use cellswarm_types::{
     BackupNumber, CellId, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite,
     RecordHeader, Section, SwarmTime, UnixTime, Value, Version,
 };
-pub(crate) use deduplication::SenderCache;
 pub(crate) use forecast::ForecastIds;
 pub(crate) use operations::{Answer, Step};
 use send_cycles::{CycleRemedy, DetectedCycle, WaitState};
+pub(crate) use sender_cache::SenderCache;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +103,7 @@ enum MetadataKey {
     DeletedEvents = 62,
     /// The first byte of the key of each error record.
     Errors = 16,
-    /// The number of keys of [`Section::Senders`] that are blocks of replies.
+    /// The number of keys of [`Section::Senders`] that are blocks of replies, or belong to the log.
     ReplyBlockCount = 31,
     TransientSenderCount = 32,
     TransientSenderHorizon = 33,
@@ -151,6 +154,8 @@ pub(crate) struct NodeView<'a> {
     /// The format of the entries to write.
     pub cluster_version: ClusterVersion,
     pub max_inbox_bytes: usize,
+    /// The messages per second from which a cell is hot.
+    pub hot_rate: u32,
     /// Every later version is this host's.
     pub adopted_version: Version,
     pub hosting_duration: Duration,

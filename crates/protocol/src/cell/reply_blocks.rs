@@ -13,6 +13,7 @@ use cellswarm_types::{Section, Version};
 use serde::{Deserialize, Serialize};
 
 use super::reply_list::{PayloadHash, ReplyList, StoredReply};
+use super::sender_cache::Sender;
 use super::sender_compaction::SenderKey;
 use super::sender_entry::{
     DEFAULT_LIMITS, RECENT_LIMITS, RECENT_PERIOD_S, SenderEntry, WINDOWED_LIMITS,
@@ -126,7 +127,7 @@ impl<'a> Block<'a> {
     }
 }
 
-/// False for the key of a sender's entry.
+/// False for the key of a sender's entry. The keys of the log count as blocks.
 pub(super) fn is_block_key(key: &[u8]) -> bool {
     key.len() > MAX_SENDER_KEY_BYTES
 }
@@ -151,14 +152,14 @@ impl Transaction<'_> {
     /// Reads no block for a `sequence` above all of theirs, as that of nearly every new message is.
     pub(super) fn find_block_reply(
         &self,
-        sender_key: &[u8],
+        sender: Sender,
         blocks: BlockList,
         sequence: u64,
     ) -> Option<(PayloadHash, Answer)> {
         if sequence > blocks.highest_sequence {
             return None;
         }
-        self.list_blocks(sender_key, blocks).rev().find_map(|(header, bytes)| {
+        self.list_blocks(&sender.to_key(), blocks).rev().find_map(|(header, bytes)| {
             if header.highest_sequence.checked_sub(sequence)? > header.sequence_span {
                 return None;
             }
@@ -228,8 +229,10 @@ impl Transaction<'_> {
         entry.blocks = BlockList::default();
     }
 
-    fn store_block(&mut self, key: &[u8], bytes: Option<Bytes>) {
-        self.adjust_count(MetadataKey::ReplyBlockCount, if bytes.is_some() { 1 } else { -1 });
+    pub(super) fn store_block(&mut self, key: &[u8], bytes: Option<Bytes>) {
+        let was_stored = self.value[Section::Senders].get(key).is_some();
+        let difference = isize::from(bytes.is_some()) - isize::from(was_stored);
+        self.adjust_count(MetadataKey::ReplyBlockCount, difference);
         self.set(Section::Senders, key, bytes);
     }
 }

@@ -145,6 +145,18 @@ impl ReplyList {
         reply.encode_into(&mut self.encoded_replies);
     }
 
+    /// Adds `reply` before those with later versions.
+    pub fn insert_reply(&mut self, reply: StoredReply) {
+        let mut later_input = &self.encoded_replies[..];
+        for _ in self.iter().take_while(|other| other.version <= reply.version) {
+            StoredReply::decode_next(&mut later_input).expect("the list is well-formed");
+        }
+        let offset = self.count_encoded_bytes() - later_input.len();
+        let later_replies = self.encoded_replies.split_off(offset);
+        self.push_reply(reply);
+        self.encoded_replies.extend(later_replies);
+    }
+
     pub fn remove_sequences_through(&mut self, floor: u64) {
         if self.summary.sequence_bounds.is_some_and(|(lowest, _)| lowest <= floor) {
             self.retain_replies(|_, reply| reply.sequence > floor);

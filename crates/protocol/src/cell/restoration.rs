@@ -135,6 +135,7 @@ impl Transaction<'_> {
     /// Drops the nodes and connections of the other swarm, and the times on its clock.
     fn adapt_imported_senders(&mut self) {
         use EvictionClass::{Session, Transient};
+        self.remove_imported_log();
         for (key, bytes) in list_sender_entries(&self.value[Section::Senders].clone()) {
             let mut entry = SenderEntry::decode_stored(bytes);
             entry.activity = Activity::new(self.get_time_s());

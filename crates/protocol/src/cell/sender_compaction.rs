@@ -8,10 +8,11 @@
 use std::cmp::Reverse;
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellError, ErrorCode, MessageId, Section, SenderKind, Table, Version};
+use cellswarm_types::{CellError, ErrorCode, MessageId, Section, Table, Version};
 use smallvec::SmallVec;
 
 use super::reply_blocks::is_block_key;
+use super::sender_cache::Sender;
 use super::sender_entry::{COMPACT_LIMITS, LATEST_REPLY_LIMITS, SenderEntry};
 use super::{MetadataKey, Transaction};
 
@@ -34,19 +35,12 @@ const MAX_COMPACT_ENTRY_BYTES: usize = 64;
 
 /// The sender's ID and, unless it is a client, one byte for its kind.
 pub(super) type SenderKey = SmallVec<[u8; 16]>;
-const NODE_SUFFIX: u8 = 0;
-const CONNECTION_SUFFIX: u8 = 1;
-const SESSION_SUFFIX: u8 = 2;
+pub(super) const NODE_SUFFIX: u8 = 0;
+pub(super) const CONNECTION_SUFFIX: u8 = 1;
+pub(super) const SESSION_SUFFIX: u8 = 2;
 
 pub(super) fn get_sender_key(id: &MessageId) -> SenderKey {
-    let mut key = SenderKey::from_slice(&id.sender.0.to_le_bytes());
-    match id.kind {
-        SenderKind::Client => {}
-        SenderKind::Node { .. } => key.push(NODE_SUFFIX),
-        SenderKind::Connection { .. } => key.push(CONNECTION_SUFFIX),
-        SenderKind::Session { .. } => key.push(SESSION_SUFFIX),
-    }
-    key
+    Sender::from_message_id(id).to_key()
 }
 
 /// Iterates over the keys and encoded entries of `senders`, without the blocks.
@@ -124,6 +118,7 @@ impl Transaction<'_> {
 
     pub(super) fn remove_sender(&mut self, key: &[u8], entry: &mut SenderEntry) {
         self.drop_blocks(key, entry, |_, _| true);
+        self.detach_slot(key);
         self.set(Section::Senders, key, None);
     }
 
@@ -149,7 +144,7 @@ impl Transaction<'_> {
         if now_s < self.get_metadata(MetadataKey::NextPlainEvictionTime) {
             return false;
         }
-        self.store_sender_entries();
+        self.release_sender_entries();
         let senders = self.value[Section::Senders].clone();
         let (mut oldest_time_s, mut oldest_key) = (u64::MAX, &[][..]);
         for (key, bytes) in list_sender_entries(&senders) {
@@ -173,21 +168,26 @@ impl Transaction<'_> {
         is_idle
     }
 
+    /// Omits the log, which bounds its own size.
+    fn count_entry_bytes(&self) -> usize {
+        let log_bytes = self.senders.log.as_ref().map_or(0, |log| log.byte_count);
+        self.value[Section::Senders].byte_count() - log_bytes
+    }
+
     pub(super) fn has_large_sender_section(&self) -> bool {
-        let byte_count = self.value[Section::Senders].byte_count();
-        byte_count.checked_sub(COMPACTION_THRESHOLD_BYTES).is_some_and(|excess_bytes| {
-            excess_bytes > MAX_COMPACT_ENTRY_BYTES * self.count_all_senders()
-        })
+        self.count_entry_bytes().checked_sub(COMPACTION_THRESHOLD_BYTES).is_some_and(
+            |excess_bytes| excess_bytes > MAX_COMPACT_ENTRY_BYTES * self.count_all_senders(),
+        )
     }
 
     pub(super) fn needs_compaction(&self) -> bool {
-        let (senders, sender_count) = (&self.value[Section::Senders], self.count_all_senders());
+        let sender_count = self.count_all_senders();
         let is_large = self.has_large_sender_section();
         if !is_large && sender_count < MIN_SENDERS_FOR_IDLE_EVICTION {
             return false;
         }
         let growth_bytes =
-            senders.byte_count().saturating_sub(self.get_metadata(MetadataKey::CompactedBytes));
+            self.count_entry_bytes().saturating_sub(self.get_metadata(MetadataKey::CompactedBytes));
         let elapsed_s =
             self.get_time_s().saturating_sub(self.get_metadata(MetadataKey::CompactionTime));
         let may_shrink = is_large
@@ -199,6 +199,7 @@ impl Transaction<'_> {
 
     /// Evicts or shrinks the entries of the least recent senders.
     pub(super) fn compact_senders(&mut self) {
+        self.release_sender_entries();
         let senders = self.value[Section::Senders].clone();
         let mut entries: Vec<_> = list_sender_entries(&senders)
             .map(|(key, bytes)| (key, bytes, SenderEntry::decode_stored(bytes)))
@@ -206,7 +207,7 @@ impl Transaction<'_> {
         entries.sort_by_key(|(_, _, entry)| Reverse(entry.last_version));
         EvictionClass::ALL.into_iter().for_each(|class| self.evict_senders(class, &mut entries));
         self.drop_old_replies(entries);
-        self.set_metadata(MetadataKey::CompactedBytes, self.value[Section::Senders].byte_count());
+        self.set_metadata(MetadataKey::CompactedBytes, self.count_entry_bytes());
         self.set_metadata(MetadataKey::CompactionTime, self.get_time_s());
     }
 

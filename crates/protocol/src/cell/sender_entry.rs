@@ -171,7 +171,7 @@ impl SenderEntry {
         &mut self,
         id: &MessageId,
         version: Version,
-        now_s: u64,
+        time_s: u64,
         payload_hash: PayloadHash,
         result: &Result<Bytes, CellError>,
     ) {
@@ -179,16 +179,10 @@ impl SenderEntry {
             Ok(body) => (None, &body[..]),
             Err(error) => (Some(error.code), error.message.as_bytes()),
         };
-        let floor =
-            id.retry_window.and_then(|window| id.sequence.saturating_sub(window).checked_sub(1));
-        if let Some(floor) = floor.filter(|_| floor > self.floor) {
-            self.floor = Some(floor);
-            self.applied.retain(|&(_, end)| end > floor);
-            self.replies.remove_sequences_through(floor);
-        }
+        self.raise_floor(id.sequence, id.retry_window);
         let sequence = id.sequence;
         self.replies.push_reply(StoredReply { sequence, version, payload_hash, error_code, body });
-        self.activity = self.activity.advance_time(now_s.max(id.kind.issued_at_s().unwrap_or(0)));
+        self.activity = self.activity.advance_time(time_s);
         // The limit keeps the count of a sender with few replies constant, and so out of the delta.
         let max_count = u16::try_from(self.replies.len()).unwrap_or(u16::MAX);
         let message_count = &mut self.activity.message_counts[0];
@@ -203,7 +197,29 @@ impl SenderEntry {
             );
         }
         self.last_version = version;
-        self.is_short_lived &= id.since.is_some();
+    }
+
+    /// Like [`Self::add_reply`], for a message whose outcome is stored elsewhere.
+    pub fn add_sequence(
+        &mut self,
+        sequence: u64,
+        retry_window: Option<u64>,
+        version: Version,
+        time_s: u64,
+    ) {
+        self.raise_floor(sequence, retry_window);
+        insert_sequence(&mut self.applied, sequence);
+        self.limit_ranges(if retry_window.is_some() { &WINDOWED_LIMITS } else { &DEFAULT_LIMITS });
+        (self.activity, self.last_version) = (self.activity.advance_time(time_s), version);
+    }
+
+    fn raise_floor(&mut self, sequence: u64, retry_window: Option<u64>) {
+        let floor = retry_window.and_then(|window| sequence.saturating_sub(window).checked_sub(1));
+        if let Some(floor) = floor.filter(|_| floor > self.floor) {
+            self.floor = Some(floor);
+            self.applied.retain(|&(_, end)| end > floor);
+            self.replies.remove_sequences_through(floor);
+        }
     }
 
     pub fn add_applied_sequences(&mut self, sequences: impl Iterator<Item = u64>) {
@@ -230,22 +246,36 @@ impl SenderEntry {
     /// Turns the oldest replies into ranges, and the lowest ranges into the floor.
     pub fn shrink(&mut self, limits: &EntryLimits, min_reply_count: usize) {
         let retained_count = self.count_replies_within(limits).max(min_reply_count);
-        let dropped_count = self.replies.len() - retained_count;
+        self.drop_oldest_replies(self.replies.len() - retained_count);
+        self.limit_ranges(limits);
+    }
+
+    pub fn drop_replies_before(&mut self, version: Version) {
+        let older_replies = self.replies.iter().take_while(|reply| reply.version < version);
+        self.drop_oldest_replies(older_replies.count());
+    }
+
+    fn drop_oldest_replies(&mut self, dropped_count: usize) {
         if dropped_count > 0 {
             for reply in self.replies.iter().take(dropped_count) {
                 insert_sequence(&mut self.applied, reply.sequence);
             }
             self.replies.retain_replies(|index, _| index >= dropped_count);
         }
+    }
+
+    fn limit_ranges(&mut self, limits: &EntryLimits) {
         let excess_count = self.applied.len().saturating_sub(limits.range_count);
         self.floor =
             self.floor.max(self.applied.drain(..excess_count).next_back().map(|range| range.1));
     }
 }
 
-/// Adds `sequence`, which no range contains, to `ranges`.
 fn insert_sequence(ranges: &mut Vec<(u64, u64)>, sequence: u64) {
     let index = ranges.partition_point(|&(_, end)| end < sequence);
+    if ranges.get(index).is_some_and(|&(start, _)| start <= sequence) {
+        return;
+    }
     let joins_previous = index > 0 && ranges[index - 1].1 + 1 == sequence;
     let joins_next =
         ranges.get(index).is_some_and(|&(start, _)| start.checked_sub(1) == Some(sequence));

@@ -33,6 +33,7 @@ impl Transaction<'_> {
             .iter_from(Bound::Included(&start_key))
             .take(MAX_VISITED_KEY_COUNT)
             .filter(|(key, bytes)| !is_block_key(key) && SenderEntry::has_several_replies(bytes))
+            .filter(|(key, _)| !self.has_slot(key))
             .take(MAX_DECODED_ENTRY_COUNT)
             .map(|(key, bytes)| (SenderKey::from_slice(key), SenderEntry::decode_stored(bytes)))
             .filter(|(_, entry)| {

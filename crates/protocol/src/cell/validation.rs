@@ -9,6 +9,7 @@ use super::error_log::is_error_key;
 use super::outbox::OutboxEntry;
 use super::reply_blocks::{is_block_key, is_valid_block};
 use super::sender_entry::SenderEntry;
+use super::sender_log::{is_log_key, is_valid_log};
 use super::timers::decode_timer;
 
 /// `version` is the version that the value will have.
@@ -20,7 +21,11 @@ pub(super) fn decode_untrusted_value(
     let is_valid = Section::ALL.into_iter().all(|section| {
         value[section].iter().all(|(key, entry)| is_valid_entry(section, key, entry, version))
     });
-    if is_valid { Ok(value) } else { Err(DecodeError("value")) }
+    if is_valid && is_valid_log(&value[Section::Senders]) {
+        Ok(value)
+    } else {
+        Err(DecodeError("value"))
+    }
 }
 
 fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) -> bool {
@@ -82,6 +87,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
         Section::Metadata if is_history_key(key) => is_valid_history_entry(key, entry),
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),
+        Section::Senders if is_log_key(key) => true,
         Section::Senders if is_block_key(key) => is_valid_block(entry),
         Section::Senders => SenderEntry::decode(entry).is_ok(),
         Section::Timers => str::from_utf8(key).is_ok() && decode_timer(entry).is_ok(),

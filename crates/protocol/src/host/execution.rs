@@ -544,6 +544,7 @@ impl Host {
                 latest_backup: context.node.latest_backup,
                 cluster_version: context.environment.get_cluster_version(),
                 max_inbox_bytes: context.settings.max_inbox_bytes,
+                hot_rate: context.settings.get_hot_rate(),
                 adopted_version: self.adopted_version,
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),
                 is_destination_stalled: &is_destination_stalled,

@@ -95,7 +95,7 @@ pub(crate) struct Host {
     /// The time of the first transaction.
     started_at: Option<Timestamp>,
     changes: DeltaBuilder,
-    /// Empty except during `execute`.
+    /// Has no unstored change except during `execute`.
     senders: SenderCache,
     proposed_at: Timestamp,
     /// True if the last proposal was short and had several versions, unlike a sequential client's.
@@ -377,6 +377,7 @@ impl Host {
     pub fn release_memory(&mut self) {
         if self.is_idle() {
             self.gate.release_memory();
+            self.senders.release_memory();
             self.replication.release_memory();
             self.event_gate.release_memory();
             self.majority_check.take_if(|_| self.deferred_job.is_none());

@@ -108,8 +108,8 @@ fn hot_cell_keeps_a_small_table_and_fails_over_with_a_small_transfer() {
     let fetched_bytes = received_bytes[1].get().max(received_bytes[3].get());
     assert!(received_bytes[2].get() + received_bytes[4].get() < 10_000);
     println!("the table has {table_bytes} bytes; a replica fetches {fetched_bytes}");
-    assert!(bytes_per_message < 60 && table_bytes < 450_000);
-    assert!((10_000..250_000).contains(&fetched_bytes));
+    assert!(bytes_per_message < 30 && table_bytes < 300_000);
+    assert!((4000..20_000).contains(&fetched_bytes));
 }
 
 /// 400 senders send 2,000 messages/s, and each is replaced after 10 s.

@@ -31,6 +31,7 @@ mod repair;
 mod reply_memory;
 mod run_forecast;
 mod send_graphs;
+mod sender_log;
 mod sends;
 mod session_quota;
 mod sinks;
