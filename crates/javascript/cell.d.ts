@@ -5,6 +5,10 @@
 // - `readOnly` (optional): the names of the methods that change nothing. They need no disk write.
 // - `textPayload` (optional): the names of the methods that receive their payload as a string,
 //   such as `ON`, instead of parsed JSON. The JSON string `"ON"` gives the same.
+// - `privateMethods` (optional): the names of the methods that only the cell's own timers, callbacks
+//   and sends can run.
+// - `tracksCauses` (optional): whether each call gets a cause ID, which its sends, timers and events
+//   inherit. The default is true if the script reads `cell.message`.
 // - `migrate` (optional): `(cell: Cell, sourceDeployment: number, storedVersion: number) => void`.
 //   It runs before the first method after an upgrade, in the same transaction.
 // - `stateVersion` (optional): an integer that names the format of the state. It is stored with the
@@ -105,6 +109,23 @@ interface CellLocalTime {
   timeZone: string;
 }
 
+/**
+ * Why a method runs. Sends, timers and callbacks inherit `caller`, `causeId` and `receivedAt` from
+ * the run that has made them, so these describe the first message of a chain.
+ */
+interface CellMessage {
+  /** A `call` comes from a client or a device. */
+  kind: "call" | "send" | "timer" | "callback";
+  /** The `TYPE/NAME` of the cell that has made a send, and otherwise null. */
+  source: string | null;
+  /** The name of the first message's token. Null unless that message is a tracked call. */
+  caller: string | null;
+  /** Identifies the first message, also in events and in the audit log. */
+  causeId: string;
+  /** When the first message reached the swarm, on the clock of `Date.now()`. */
+  receivedAt: number;
+}
+
 /** The cell that is handling a message. All of a method's changes are discarded if it throws. */
 interface Cell {
   /** `TYPE/NAME`. */
@@ -112,6 +133,7 @@ interface Cell {
   /** The part of `name` after the type. */
   readonly instanceName: string;
   readonly state: CellState;
+  readonly message: CellMessage;
   /** False while `Date.now()` may be wrong, such as after an outage of unknown length. */
   readonly isTimeVerified: boolean;
   /** Returns the fields of `Date.now()` in the site's time zone. */

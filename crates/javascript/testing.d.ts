@@ -39,8 +39,8 @@ declare module "cellswarm:test" {
     /** `path` is a script or Wasm module, relative to the test file. `name` is `TYPE/NAME`. */
     constructor(path: string, name?: string);
     readonly name: string;
-    /** Returns the reply. Throws `CODE: MESSAGE` if the run fails. */
-    call(method: string, payload?: unknown): any;
+    /** Returns the reply. Throws `CODE: MESSAGE` if the run fails. The default `caller` is "test". */
+    call(method: string, payload?: unknown, options?: { caller?: string }): any;
     /** Advances the clock, and runs the timers that become due. Throws if one of them fails. */
     advanceTime(durationMs: number): void;
     /** Sets calendar time, such as `2030-06-01T05:00:00+02:00`. Remaining delays do not change. */

@@ -301,3 +301,21 @@ def test_streams_to_influxdb(swarm, query_influxdb):
     wait_until(lambda: read_stream_status(swarm)["refused_batch_count"] == 1)
     swarm.call_method("bed/b", "measure", [{"ph": 4}])
     wait_until(lambda: len(query_influxdb("SELECT ph FROM reading")) == 4)
+
+
+def test_sends_and_streams_carry_the_cause(swarm, endpoint):
+    source = """export default { page(cell) {
+      cell.emit("reading", 1);
+      cell.send("$sink/pager", "post", {});
+      return cell.message.causeId;
+    } };"""
+    swarm.deploy_source("probe", source)
+    add_sink(swarm, "pager", URL, "--events", "probe/*")
+    wait_until(lambda: read_stream_status(swarm))
+    cause_id = swarm.call_method("probe/a", "page")
+    wait_until(lambda: len(endpoint.requests) == 2)
+    cause_ids = [
+        body["events"][0]["cause_id"] if body else headers["Cell-Cause-Id"]
+        for _, headers, body in endpoint.requests
+    ]
+    assert cause_ids == [cause_id, cause_id]

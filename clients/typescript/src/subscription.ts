@@ -31,6 +31,8 @@ export class CellEvent {
     readonly fallback?: Uint8Array,
     /** True if this is the fallback of an event that expired, or whose cell was deleted. */
     readonly isFallback = false,
+    /** Identifies the first message of the chain that has led to the event, if that is tracked. */
+    readonly causeId?: string,
   ) {}
 
   parseJson<T = unknown>(): T {
@@ -99,7 +101,18 @@ function createEvent(
     // The cell has reserved the next token for the fallback.
     const nextToken = token.replace(/\d+$/, (index) => String(Number(index) + 1));
     return (
-      fallback && new CellEvent(nextToken, name, fallback, time, cell, undefined, undefined, true)
+      fallback &&
+      new CellEvent(
+        nextToken,
+        name,
+        fallback,
+        time,
+        cell,
+        undefined,
+        undefined,
+        true,
+        fields.cause_id,
+      )
     );
   }
   const payload = decodePayload(fields.payload ?? "", isBase64);
@@ -112,6 +125,7 @@ function createEvent(
     expiresInMs,
     fallback,
     "is_fallback" in fields,
+    fields.cause_id,
   );
 }
 

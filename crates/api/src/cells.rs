@@ -47,6 +47,8 @@ pub struct CurrentValueInfo {
     pub name: String,
     pub token: String,
     pub payload: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause_id: Option<String>,
     #[serde(flatten)]
     pub expiry: crate::EventExpiry,
 }

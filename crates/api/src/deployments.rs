@@ -23,6 +23,12 @@ pub struct DeploymentInfo {
 pub struct MethodInfo {
     pub name: String,
     pub is_read_only: bool,
+    /// True if only the timers, callbacks and sends of its own cell can run the method.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_private: bool,
+    /// True if each call gets a cause ID.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tracks_causes: bool,
     /// True if a script's method receives its payload as text instead of parsed JSON.
     #[serde(default)]
     pub has_text_payload: bool,

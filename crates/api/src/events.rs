@@ -61,6 +61,9 @@ pub struct EventEnvelope {
     pub time: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payload: Option<String>,
+    /// Identifies the first message of the chain that has led to the event, if that is tracked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause_id: Option<String>,
     #[serde(flatten)]
     pub expiry: EventExpiry,
 }

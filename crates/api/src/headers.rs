@@ -16,6 +16,8 @@ pub const VERSION: &str = "cell-version";
 pub const HOST: &str = "cell-host";
 /// Response: `true` on the stored outcome of an earlier attempt.
 pub const DUPLICATE: &str = "cell-duplicate";
+/// Response to a tracked call, request to a sink, and MQTT 5 user property of an event: the cause ID.
+pub const CAUSE_ID: &str = "cell-cause-id";
 /// Response of a stream or of `/healthz`: the node's monotonic time in milliseconds.
 pub const NODE_TIME_MS: &str = "cell-node-time-ms";
 

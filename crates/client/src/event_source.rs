@@ -35,6 +35,7 @@ pub(crate) struct ServerMessage {
     /// Replaces `id` in a current value from before the stream's start.
     pub token: Option<String>,
     pub time: String,
+    pub cause_id: Option<String>,
     pub expiry: EventExpiry,
     pub data: String,
     /// From the comment that starts each chunk.
@@ -82,6 +83,7 @@ pub(crate) fn parse_message(text: &str) -> ServerMessage {
             "id" => message.id = Some(value.to_owned()),
             "token" => message.token = Some(value.to_owned()),
             "time" => message.time = value.to_owned(),
+            "cause_id" => message.cause_id = Some(value.to_owned()),
             "expires_in_ms" => message.expiry.expires_in_ms = value.parse().ok(),
             "fallback" => message.expiry.fallback = Some(value.to_owned()),
             "fallback_base64" => message.expiry.fallback_base64 = Some(value.to_owned()),

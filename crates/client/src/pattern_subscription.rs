@@ -128,7 +128,8 @@ impl PatternSubscription {
             self.last_id = Some(id);
         }
         let Some(name) = event else { return Ok(None) };
-        let EventEnvelope { cell, token, time, payload, expiry } = parse_json(data.as_bytes())?;
+        let EventEnvelope { cell, token, time, payload, cause_id, expiry } =
+            parse_json(data.as_bytes())?;
         let cell: CellName = cell.parse()?;
         if name == UNAVAILABLE_EVENT {
             return Ok(Some(PatternNotification::Unavailable(cell)));
@@ -145,6 +146,7 @@ impl PatternSubscription {
             &time.unwrap_or_default(),
             &name,
             payload.unwrap_or_default(),
+            cause_id,
             expiry,
         )?
         .apply_delay(delay);

@@ -30,6 +30,8 @@ pub struct CellEvent {
     pub fallback: Option<Bytes>,
     /// True if this is the fallback of an event that expired, or whose cell was deleted.
     pub is_fallback: bool,
+    /// Identifies the first message of the chain that has led to the event, if that is tracked.
+    pub cause_id: Option<String>,
 }
 
 impl CellEvent {
@@ -129,7 +131,14 @@ impl Fence {
         let notification = match (message.event.as_deref(), token) {
             (Some(GAP_EVENT), _) => Some(Notification::Gap),
             (Some(name), Some(token)) if Some(token) > self.cursor.max(self.last_token) => {
-                let event = decode_event(token, &message.time, name, message.data, message.expiry)?;
+                let event = decode_event(
+                    token,
+                    &message.time,
+                    name,
+                    message.data,
+                    message.cause_id,
+                    message.expiry,
+                )?;
                 let event = event.apply_delay(message.delay);
                 self.last_token = Some(event.as_ref().map_or(token, |event| event.token));
                 Some(event.map_or(Notification::Gap, Notification::Event))
@@ -148,6 +157,7 @@ pub(crate) fn decode_event(
     time: &str,
     name: &str,
     data: String,
+    cause_id: Option<String>,
     expiry: EventExpiry,
 ) -> Result<CellEvent, ClientError> {
     let decode_base64 = |text| {
@@ -168,6 +178,7 @@ pub(crate) fn decode_event(
         expires_in: expiry.expires_in_ms.map(Duration::from_millis),
         fallback: binary_fallback.or(expiry.fallback.map(String::into_bytes)).map(Bytes::from),
         is_fallback: expiry.is_fallback,
+        cause_id,
     })
 }
 
@@ -222,6 +233,7 @@ mod tests {
             TIME,
             "raw;base64",
             "/w0=".into(),
+            None,
             EventExpiry::default(),
         )
         .unwrap();

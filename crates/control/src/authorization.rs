@@ -11,8 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellswarm_api::{DeploymentInfo, Scope};
 use cellswarm_types::{
-    CellError, CellName, DeploymentNumber, ErrorCode, MAX_PAYLOAD_BYTES, MessageId, Operation,
-    Request, validate_identifier,
+    Cause, CauseId, CellError, CellName, DeploymentNumber, ErrorCode, MAX_PAYLOAD_BYTES, MessageId,
+    Operation, Request, create_private_method_error, validate_identifier,
 };
 
 use crate::digest::{Digest, compute_digest};
@@ -33,12 +33,12 @@ impl Catalog {
         self.types.get(type_name).ok_or_else(|| create_unknown_type_error(type_name))
     }
 
-    /// Returns the type's current deployment number, and whether `method` is read-only.
+    /// Returns the type's current deployment number, and whether `method` is read-only and tracks causes.
     pub fn resolve_method(
         &self,
         type_name: &str,
         method: &str,
-    ) -> Result<(DeploymentNumber, bool), CellError> {
+    ) -> Result<(DeploymentNumber, bool, bool), CellError> {
         self.check_no_restore()?;
         let DeploymentInfo { deployment, methods, .. } = self.get_current_deployment(type_name)?;
         let found = methods.iter().find(|candidate| candidate.name == method).ok_or_else(|| {
@@ -48,7 +48,10 @@ impl Catalog {
                 names.join(", ")
             ))
         })?;
-        Ok((*deployment, found.is_read_only))
+        if found.is_private {
+            return Err(create_private_method_error(method));
+        }
+        Ok((*deployment, found.is_read_only, found.tracks_causes))
     }
 }
 
@@ -124,7 +127,7 @@ impl Control {
                 payload.len()
             )));
         }
-        let (min_deployment, is_read_only) = self
+        let (min_deployment, is_read_only, tracks_causes) = self
             .query_catalog(deadline, |catalog| catalog.resolve_method(type_name, &method))
             .await?;
         if !is_read_only {
@@ -134,7 +137,28 @@ impl Control {
             Box::pin(self.require_padded_cell(&cell, deadline)).await?;
         }
         let operation = Operation::Call { method, payload, is_read_only, min_deployment };
-        Ok(Request { message_id, ..Request::new(cell, operation) })
+        let mut request = Request { message_id, ..Request::new(cell, operation) };
+        if tracks_causes {
+            self.track_cause(&mut request, credential);
+        }
+        Ok(request)
+    }
+
+    /// Makes the call `request` the first message of a chain, unless it already is. All attempts with
+    /// one message ID of a client have the same cause ID.
+    pub fn track_cause(&self, request: &mut Request, credential: &Credential) -> CauseId {
+        request.get_cause_id().unwrap_or_else(|| {
+            // A read ignores its message ID, and a client may use that again.
+            let message_id = request.message_id.filter(|_| request.operation.needs_message_id());
+            let id = message_id.map_or_else(
+                || CauseId(rand::random()),
+                |id| CauseId::from_identity(&(&request.cell, id.sender, id.sequence)),
+            );
+            let received_at = self.node.read_clock().calendar.unix_ms;
+            let caller = Some(credential.name().to_owned());
+            request.set_cause(Arc::new(Cause { id, caller, received_at }));
+            id
+        })
     }
 
     /// A name with surrounding whitespace is a mistake, unless an earlier version created its cell.

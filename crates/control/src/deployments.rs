@@ -98,6 +98,8 @@ async fn validate_module(module: Bytes) -> Result<Vec<MethodInfo>, CellError> {
         .map(|method| MethodInfo {
             name: method.name,
             is_read_only: method.is_read_only,
+            is_private: method.is_private,
+            tracks_causes: method.tracks_causes,
             has_text_payload: method.has_text_payload,
             payload_type: method.payload_type,
             payload_warning: method.payload_warning,

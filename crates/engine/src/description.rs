@@ -37,6 +37,10 @@ impl Language {
 pub struct Method {
     pub name: String,
     pub is_read_only: bool,
+    /// True if only the timers, callbacks and sends of its own cell can run the method.
+    pub is_private: bool,
+    /// True if a call must carry its cause.
+    pub tracks_causes: bool,
     /// True if a script lists the method in `textPayload`.
     pub has_text_payload: bool,
     /// The TypeScript annotation of the payload, with its aliases expanded.

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! An outcome is returned at most once, and only for a run with the same code, cell, state, method,
-//! payload and time. So a wrong forecast cannot change a result. Only the random seed may differ.
+//! payload, message and time. So a wrong forecast cannot change a result. Only the random seed may differ.
 
 use std::sync::Arc;
 
@@ -97,6 +97,7 @@ impl PreparedRuns {
                     && prepared.cell == actual.cell
                     && prepared.method == actual.method
                     && prepared.payload == actual.payload
+                    && prepared.message == actual.message
                     && prepared.is_read_only == actual.is_read_only
                     && prepared.calendar == actual.calendar
             })?;

@@ -1,13 +1,14 @@
 //! The clock, the timers, the current values and the series of one cell in a unit test.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cellswarm_calendar::find_next_cron_time;
 use cellswarm_types::history::{self, Bucket, HistoryRange, SeriesChange};
 use cellswarm_types::{
-    CalendarTime, CellError, ClockReading, EmittedEvent, RunKind, Table, TimerSchedule,
-    TimerSetting, Timestamp, UnixTime,
+    CalendarTime, Cause, CauseId, CellError, ClockReading, EmittedEvent, MessageContext,
+    MessageKind, RunKind, Table, TimerSchedule, TimerSetting, Timestamp, UnixTime,
 };
 
 #[derive(Clone, Default)]
@@ -20,6 +21,7 @@ pub struct ManualClock {
     /// The last event of each name, and `elapsed_ms` at its run.
     last_events: BTreeMap<String, (u64, EmittedEvent)>,
     history: Table,
+    timer_causes: BTreeMap<String, Option<Arc<Cause>>>,
 }
 
 impl ManualClock {
@@ -47,8 +49,21 @@ impl ManualClock {
         }
     }
 
+    /// Returns the context of a call that arrives now. `identity` must differ between calls.
+    pub fn describe_call(&self, caller: &str, identity: (&str, u64)) -> MessageContext {
+        let (id, received_at) = (CauseId::from_identity(&identity), self.calendar.unix_ms);
+        let cause = Arc::new(Cause { id, caller: Some(caller.to_owned()), received_at });
+        MessageContext::from_call(Some(&cause), received_at)
+    }
+
     /// `None` cancels the timer.
-    pub fn set_timer(&mut self, name: String, setting: Option<TimerSetting>) {
+    pub fn set_timer(
+        &mut self,
+        name: String,
+        setting: Option<TimerSetting>,
+        cause: Option<Arc<Cause>>,
+    ) {
+        self.timer_causes.insert(name.clone(), cause);
         self.timers.remove(&name);
         let Some(setting) = setting else { return };
         let CalendarTime { unix_ms, zone, .. } = &self.calendar;
@@ -110,7 +125,10 @@ impl ManualClock {
 
     /// Advances to the first timer that is due by `end_ms`, removes or reschedules it, and returns
     /// its setting. If there is none, advances to `end_ms`.
-    pub fn advance_to_next_timer(&mut self, end_ms: u64) -> Option<(TimerSetting, RunKind)> {
+    pub fn advance_to_next_timer(
+        &mut self,
+        end_ms: u64,
+    ) -> Option<(TimerSetting, RunKind, MessageContext)> {
         let due_timers = self.timers.iter().filter(|(_, (due_ms, _))| *due_ms <= end_ms);
         let Some((name, (due_ms, setting))) = due_timers.min_by_key(|(_, (due_ms, _))| *due_ms)
         else {
@@ -128,11 +146,11 @@ impl ManualClock {
         };
         let kind =
             if next_schedule.is_some() { RunKind::RepeatingTimer } else { RunKind::OneShotTimer };
-        self.set_timer(
-            name,
-            next_schedule.map(|schedule| TimerSetting { schedule, ..setting.clone() }),
-        );
-        Some((setting, kind))
+        let cause = self.timer_causes.remove(&name).flatten();
+        let next_setting =
+            next_schedule.map(|schedule| TimerSetting { schedule, ..setting.clone() });
+        self.set_timer(name, next_setting, cause.clone());
+        Some((setting, kind, MessageContext { kind: MessageKind::Timer, source: None, cause }))
     }
 
     fn advance_to_time(&mut self, unix_ms: u64) {

@@ -20,6 +20,7 @@ use crate::limits::{
     check_effect_payload, check_limit, truncate_text,
 };
 use crate::local_time::encode_local_time;
+use crate::message::encode_message;
 use crate::random::RandomSequence;
 use crate::state::{KeyList, StateOverlay};
 
@@ -88,6 +89,26 @@ impl Transaction {
     /// Ends the migration phase, in which even a read-only run may write.
     pub fn begin_method(&mut self, is_declared_read_only: bool) {
         self.is_read_only = self.invocation.is_read_only || is_declared_read_only;
+    }
+
+    /// Must precede the run of a private method.
+    pub fn check_private_access(&self) -> Result<(), CellError> {
+        let Invocation { message, cell, method, .. } = &self.invocation;
+        message.check_private_access(cell.as_str(), method)
+    }
+
+    /// Returns the run's message as a JSON object.
+    pub fn read_message(&mut self) -> String {
+        self.start_tracking();
+        let Invocation { message, cell, random_seed, calendar, .. } = &mut self.invocation;
+        encode_message(message, cell.as_str(), *random_seed, calendar.unix_ms)
+    }
+
+    /// Starts a chain with this run, unless its message has a cause.
+    pub fn start_tracking(&mut self) {
+        let Invocation { message, cell, random_seed, calendar, .. } = &mut self.invocation;
+        self.has_read_time |= message.cause.is_none();
+        message.get_or_create_cause(cell.as_str(), *random_seed, calendar.unix_ms);
     }
 
     pub fn get_value(&self, key: &[u8]) -> Result<Option<&[u8]>, CellError> {
@@ -276,6 +297,7 @@ impl Transaction {
             has_read_time: self.has_read_time,
             is_read_only: self.is_read_only,
             miss: None,
+            cause: self.invocation.message.cause,
         };
         (outcome, (has_successor && !self.state.has_writes()).then_some(self.state))
     }

@@ -167,6 +167,9 @@ fn define_run_functions<'js>(host: &Object<'js>, state: &SharedHostState) -> rqu
         fn readLocalTime() {
             call_host(context, state, |transaction| encode_local_time(transaction.read_time()?))
         }
+        fn readMessage() {
+            call_host(context, state, RemoteTransaction::read_message)
+        }
         fn generateRandom() {
             let random =
                 call_host(context, state, |transaction| Ok(transaction.random.generate_number()))?;

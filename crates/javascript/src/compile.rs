@@ -36,6 +36,8 @@ pub struct ScriptCode {
     pub line_map: bytes::Bytes,
     pub payload_types: PayloadTypes,
     pub hints: ImageHints,
+    /// The default of the export `tracksCauses`.
+    pub reads_message: bool,
 }
 
 pub struct Prelude {
@@ -109,19 +111,20 @@ pub fn compile_files(files: &[SourceFile]) -> Result<ScriptCode, String> {
 pub fn compile_files_from(files: &[SourceFile], entry_index: usize) -> Result<ScriptCode, String> {
     let mut compiled_files: Vec<_> = files.iter().map(|_| CompiledFile::default()).collect();
     let (mut map, mut pending_indexes) = (SourceMap::new(), vec![entry_index]);
-    let mut hints = ImageHints::default();
+    let (mut hints, mut has_message_read) = (ImageHints::default(), false);
     while let Some(index) = pending_indexes.pop() {
         if map.contains_key(&index) {
             continue;
         }
         let (file, compiled) = (&files[index], &mut compiled_files[index]);
-        let TranspiledSource { javascript, line_map, imports, key_lists, .. } =
+        let TranspiledSource { javascript, line_map, imports, key_lists, reads_message, .. } =
             if file.is_dependency {
                 wrap_dependency(file)
             } else {
                 transpile_source(file).map_err(|error| file.describe_error(error))?
             };
         hints.add_member_names(&javascript);
+        has_message_read |= reads_message;
         key_lists.into_iter().for_each(|keys| hints.add_key_list(keys.into_iter()));
         for specifier in imports {
             let target = *file.imports.get(&specifier).ok_or_else(|| {
@@ -138,7 +141,13 @@ pub fn compile_files_from(files: &[SourceFile], entry_index: usize) -> Result<Sc
         compiled.bytecode = bytecode.map_err(|error| file.describe_error(error))?.into();
     }
     let (line_map, payload_types) = (codec::encode(&map).into(), PayloadTypes::default());
-    Ok(ScriptCode { files: compiled_files, line_map, payload_types, hints })
+    Ok(ScriptCode {
+        files: compiled_files,
+        line_map,
+        payload_types,
+        hints,
+        reads_message: has_message_read,
+    })
 }
 
 /// Marks the top-level code of `file`, which is JavaScript, for prelude/loading.js.

@@ -23,9 +23,11 @@ pub struct Exports {
     pub positions: Vec<Option<FunctionPosition>>,
     pub migration_hook: Option<ImageValue>,
     pub state_version: Option<u32>,
+    pub tracks_causes: bool,
 }
 
-pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
+/// `reads_message` is the default of `tracksCauses`.
+pub fn read_exports(namespace: &Object, reads_message: bool) -> rquickjs::Result<Exports> {
     let context = namespace.ctx();
     let Some(default_export) =
         namespace.get::<_, Value>("default")?.into_object().filter(|object| !object.is_function())
@@ -43,11 +45,24 @@ pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
     }
     let read_only = read_method_list(namespace, "readOnly", &functions)?;
     let text_payload = read_method_list(namespace, "textPayload", &functions)?;
+    let private = read_method_list(namespace, "privateMethods", &functions)?;
+    let tracks_causes = namespace
+        .get::<_, Option<bool>>("tracksCauses")
+        .map_err(|_| Exception::throw_type(context, "the export tracksCauses must be a boolean"))?
+        .unwrap_or(reads_message);
     let positions = functions.iter().map(|(_, function)| read_position(function)).collect();
     let methods = functions.into_iter().map(|(name, function)| {
         let (is_read_only, has_text_payload) =
             (read_only.contains(&name), text_payload.contains(&name));
-        let method = Method { name, is_read_only, has_text_payload, ..Method::default() };
+        let is_private = private.contains(&name);
+        let method = Method {
+            name,
+            is_read_only,
+            is_private,
+            tracks_causes,
+            has_text_payload,
+            ..Method::default()
+        };
         (method, ImageValue::new(&function))
     });
     Ok(Exports {
@@ -56,6 +71,7 @@ pub fn read_exports(namespace: &Object) -> rquickjs::Result<Exports> {
         positions,
         migration_hook: migration_hook.map(|hook| ImageValue::new(&hook)),
         state_version: read_state_version(namespace)?,
+        tracks_causes,
     })
 }
 

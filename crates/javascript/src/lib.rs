@@ -17,6 +17,7 @@ mod exports;
 mod heap;
 mod image_hints;
 mod json;
+mod message_use;
 mod modules;
 mod payload_type;
 mod process_limits;

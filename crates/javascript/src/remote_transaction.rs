@@ -11,8 +11,10 @@ use bytes::Bytes;
 use cellswarm_engine::script::protocol::{
     Command, Failure, HostCall, MAX_PREFETCHED_KEYS, Query, RunTask, get_range,
 };
-use cellswarm_handler_api::RandomSequence;
-use cellswarm_types::{CalendarTime, CellError, ContentId, KeyState, codec};
+use cellswarm_handler_api::{RandomSequence, encode_message};
+use cellswarm_types::{
+    CalendarTime, CellError, ContentId, ErrorCode, KeyState, MessageContext, codec,
+};
 use serde::de::DeserializeOwned;
 
 use crate::channel::Channel;
@@ -37,6 +39,9 @@ pub struct RemoteTransaction {
     pub cell: String,
     pub calendar: CalendarTime,
     pub random: RandomSequence,
+    random_seed: u64,
+    message: MessageContext,
+    pub tracks_causes: bool,
     cache: StateCache,
     next_state_id: ContentId,
     /// The encoded keys that the run has read first.
@@ -60,6 +65,9 @@ impl RemoteTransaction {
                 zone,
             },
             random: RandomSequence::new(task.random_seed),
+            random_seed: task.random_seed,
+            message: MessageContext::clone(&task.message),
+            tracks_causes: false,
             cache,
             next_state_id: task.next_state_id,
             read_keys: Vec::new(),
@@ -142,6 +150,20 @@ impl RemoteTransaction {
             self.send_command(Command::ReadTime)?;
         }
         Ok(&self.calendar)
+    }
+
+    /// Returns the run's message as a JSON object.
+    pub fn read_message(&mut self) -> Result<String, CellError> {
+        if !self.tracks_causes {
+            return Err(ErrorCode::HandlerError.with_message(
+                "cell.message is read, but the calls of this type do not carry it; add \
+                 `export const tracksCauses = true`",
+            ));
+        }
+        if self.message.cause.is_none() {
+            self.send_command(Command::StartTracking)?;
+        }
+        Ok(encode_message(&mut self.message, &self.cell, self.random_seed, self.calendar.unix_ms))
     }
 
     /// Also returns the state that the run leaves. If that is unknown, no run may inherit it.

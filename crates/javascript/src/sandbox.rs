@@ -70,7 +70,7 @@ impl Sandbox {
         code: &[u8],
         zone: Arc<str>,
     ) -> Result<Self, Failure> {
-        let ScriptCode { files, line_map, payload_types, hints } =
+        let ScriptCode { files, line_map, payload_types, hints, reads_message } =
             codec::decode(code).expect("this executable encoded the code");
         let builder = ImageBuilder::new(runtime.arena);
         if code.len() > MAX_SMALL_CODE_BYTES {
@@ -84,7 +84,7 @@ impl Sandbox {
                 runtime.warm_up_image(&context, hints)?;
                 // SAFETY: it belongs to `context`.
                 let stub_evaluator = unsafe { runtime.stub_evaluator.clone_value(&context) };
-                read_exports(&files.evaluate_script(&context, 0, stub_evaluator)?)
+                read_exports(&files.evaluate_script(&context, 0, stub_evaluator)?, reads_message)
             })
         })?;
         runtime.reserve_entries().map_err(|_| create_memory_failure())?;
@@ -115,8 +115,9 @@ impl Sandbox {
     pub fn run_task(
         &self,
         task: &RunTask,
-        transaction: RemoteTransaction,
+        mut transaction: RemoteTransaction,
     ) -> (Channel, Option<StateCache>) {
+        transaction.tracks_causes = self.exports.tracks_causes;
         self.state.borrow_mut().transaction = Some(transaction);
         self.runtime.loader.select_files(&self.files);
         let call_method = || {
@@ -155,6 +156,10 @@ impl Sandbox {
         let Some((method, function)) = entry else {
             return send_command(context, &self.state, Command::RejectUnknownMethod);
         };
+        if method.is_private {
+            let result = task.message.check_private_access(task.cell, task.method);
+            result.map_err(|error| fail_run(context, &self.state, error))?;
+        }
         let payload = self.decode_payload(context, method, payload)?.map_err(|cause| {
             let error = ErrorCode::HandlerError.with_message(format!("invalid payload: {cause}"));
             fail_run(context, &self.state, error)

@@ -1,6 +1,8 @@
 //! The API through which a method reads and changes its cell.
 
-use crate::{Decode, Encode, Error, EventOptions, LocalTime, Result, SendOptions, Timer, host};
+use crate::{
+    Decode, Encode, Error, EventOptions, LocalTime, Message, Result, SendOptions, Timer, host,
+};
 
 /// The cell that is handling a message. A read-only method receives it by shared reference.
 ///
@@ -17,6 +19,11 @@ impl Cell {
     /// Returns the part of [`Self::name`] after the type.
     pub fn instance_name(&self) -> String {
         self.name().split_once('/').map(|(_, name)| name.to_owned()).unwrap_or_default()
+    }
+
+    /// Returns why the method runs. The calls of a type that uses this carry their cause.
+    pub fn get_message(&self) -> Message {
+        Message::decode(&host::read_message()).expect("the host encodes every field")
     }
 
     /// Returns the value at `key`. Fails if it is not a valid `T`.

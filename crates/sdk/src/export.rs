@@ -26,6 +26,7 @@ impl<F: FnOnce(&mut Cell, u32, u32) -> Result> MigrationHook<3> for F {
 pub struct Method {
     pub name: &'static str,
     pub is_read_only: bool,
+    pub is_private: bool,
     pub handler: fn(&[u8]) -> Result,
 }
 
@@ -65,6 +66,8 @@ pub use crate::host::read_payload;
 ///
 /// - `methods`: functions `fn(&mut Cell, Payload) -> Result<Reply>`.
 /// - `read_only`: functions `fn(&Cell, Payload) -> Result<Reply>`. They need no disk write.
+/// - `private`: like `methods`, but only the cell's own timers, callbacks and sends can run them.
+/// - `tracks_causes`: `true` gives each call a cause ID, although no method reads the message.
 /// - `state_version`: a decimal integer that names the format of the state, and is stored with it.
 /// - `migrate`: a function `fn(&mut Cell, u32, u32) -> Result`. It runs before the first method after
 ///   an upgrade, in the same transaction. It receives the deployment that last wrote the state, and
@@ -74,14 +77,17 @@ macro_rules! export_cell {
     (
         methods: [$($method:ident),* $(,)?]
         $(, read_only: [$($read_only_method:ident),* $(,)?])?
+        $(, private: [$($private_method:ident),* $(,)?])?
+        $(, tracks_causes: $tracks_causes:literal)?
         $(, state_version: $version:literal)?
         $(, migrate: $hook:path)? $(,)?
     ) => {
         #[cfg(not(target_arch = "wasm32"))]
         pub const CELL_TYPE: &$crate::export::CellType = &$crate::export::CellType {
             methods: &[
-                $($crate::export_cell!(@describe $method, false),)*
-                $($($crate::export_cell!(@describe $read_only_method, true),)*)?
+                $($crate::export_cell!(@describe $method, false, false),)*
+                $($($crate::export_cell!(@describe $read_only_method, true, false),)*)?
+                $($($crate::export_cell!(@describe $private_method, false, true),)*)?
             ],
             migration_hook: [$(
                 (|source, version| $crate::export::call_migration_hook($hook, source, version))
@@ -93,6 +99,11 @@ macro_rules! export_cell {
         };
         $($crate::export_cell!(@export $method, "call:");)*
         $($($crate::export_cell!(@export $read_only_method, "read:");)*)?
+        $($($crate::export_cell!(@export $private_method, "private:");)*)?
+        $($crate::export_cell!(@entry_point concat!("tracks-causes:", $tracks_causes), |_unused| {
+            let _: bool = $tracks_causes;
+            Ok(())
+        });)?
         $($crate::export_cell!(@entry_point "migrate", |source, version| {
             $crate::export::call_migration_hook($hook, source, version)
         });)?
@@ -101,10 +112,11 @@ macro_rules! export_cell {
             Ok(())
         });)?
     };
-    (@describe $method:ident, $is_read_only:literal) => {
+    (@describe $method:ident, $is_read_only:literal, $is_private:literal) => {
         $crate::export::Method {
             name: stringify!($method),
             is_read_only: $is_read_only,
+            is_private: $is_private,
             handler: |bytes| $crate::export_cell!(@call $method, bytes),
         }
     };

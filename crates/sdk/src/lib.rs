@@ -42,6 +42,7 @@ mod host;
 #[doc(hidden)]
 pub mod json_macro;
 mod local_time;
+mod message;
 mod options;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod testing;
@@ -51,6 +52,7 @@ pub use cell::Cell;
 pub use codec::{Decode, Encode, NoPayload, Raw};
 pub use error::{Error, Result};
 pub use local_time::LocalTime;
+pub use message::{Message, MessageKind};
 pub use options::{EventOptions, SendError, SendOptions, SendReply};
 pub use serde_json::{self, Value};
 pub use timer::Timer;

@@ -137,6 +137,10 @@ pub fn read_local_time() -> Vec<u8> {
     call_host(Transaction::read_local_time).into()
 }
 
+pub fn read_message() -> Vec<u8> {
+    call_host(|transaction| Ok(transaction.read_message())).into()
+}
+
 pub fn generate_random() -> u64 {
     call_host(|transaction| Ok(transaction.generate_random()))
 }

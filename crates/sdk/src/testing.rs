@@ -3,13 +3,16 @@
 //! Transactions and size limits are the node's own code. Fuel, memory and stack limits do not apply.
 
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_handler_api::limits::DEFAULT_MAX_STATE_BYTES;
 use cellswarm_handler_api::{ManualClock, ManualOutbox, Transaction};
 pub use cellswarm_types::history::Bucket;
 pub use cellswarm_types::{CalendarTime, CellError, ErrorCode, RunKind};
-use cellswarm_types::{CellName, DeploymentNumber, Effects, Invocation, Table};
+use cellswarm_types::{
+    Cause, CellName, DeploymentNumber, Effects, Invocation, MessageContext, MessageKind, Table,
+};
 
 use crate::export::{CellType, Method};
 use crate::{Decode, Encode, Value, host};
@@ -65,7 +68,40 @@ impl TestCell {
         method: &str,
         payload: &(impl Encode + ?Sized),
     ) -> Result<Value, CellError> {
-        self.execute_run(method, &payload.encode(), RunKind::Call)
+        self.call_as("test", method, payload)
+    }
+
+    /// Like [`Self::call`], with a token named `caller`.
+    pub fn call_as(
+        &mut self,
+        caller: &str,
+        method: &str,
+        payload: &(impl Encode + ?Sized),
+    ) -> Result<Value, CellError> {
+        let message = self.clock.describe_call(caller, (self.name.as_str(), self.run_count));
+        self.execute_run(method, &payload.encode(), RunKind::Call, message)
+    }
+
+    /// Runs `method` for a send of the cell `source`. Panics unless that has the form `TYPE/NAME`.
+    pub fn receive_send(
+        &mut self,
+        source: &str,
+        method: &str,
+        payload: &(impl Encode + ?Sized),
+    ) -> Result<Value, CellError> {
+        let source = Some(source.parse().unwrap_or_else(|error| panic!("{error}")));
+        let message = MessageContext { kind: MessageKind::Send, source, cause: None };
+        self.execute_run(method, &payload.encode(), RunKind::Send, message)
+    }
+
+    /// Runs `method`, which may be private, as the callback of a send.
+    pub fn run_callback(
+        &mut self,
+        method: &str,
+        payload: &(impl Encode + ?Sized),
+    ) -> Result<Value, CellError> {
+        let message = MessageContext { kind: MessageKind::Callback, ..MessageContext::default() };
+        self.execute_run(method, &payload.encode(), RunKind::Callback, message)
     }
 
     fn execute_run(
@@ -73,6 +109,7 @@ impl TestCell {
         method: &str,
         payload: &[u8],
         kind: RunKind,
+        message: MessageContext,
     ) -> Result<Value, CellError> {
         let definition = self.cell_type.methods.iter().find(|candidate| candidate.name == method);
         let is_read_only = definition.is_some_and(|definition| definition.is_read_only);
@@ -86,6 +123,7 @@ impl TestCell {
             state_version: self.state_version,
             calendar: self.clock.calendar().clone(),
             random_seed: self.run_count,
+            message,
             ..Invocation::new(self.name.clone(), method, payload.to_vec().into())
         };
         let names = self.cell_type.methods.iter().map(|method| method.name.into()).collect();
@@ -103,7 +141,7 @@ impl TestCell {
                 (method, kind),
                 &effects,
             )?;
-            self.commit_effects(effects);
+            self.commit_effects(effects, outcome.cause);
         }
         Ok(reply)
     }
@@ -111,8 +149,8 @@ impl TestCell {
     /// Advances the clock and fires the timers that become due, in order. Stops at the first error.
     pub fn advance_time(&mut self, duration: Duration) -> Result<(), CellError> {
         let end_ms = self.clock.calendar().unix_ms + duration.as_millis() as u64;
-        while let Some((timer, kind)) = self.clock.advance_to_next_timer(end_ms) {
-            self.execute_run(&timer.method, &timer.payload, kind)?;
+        while let Some((timer, kind, message)) = self.clock.advance_to_next_timer(end_ms) {
+            self.execute_run(&timer.method, &timer.payload, kind, message)?;
         }
         Ok(())
     }
@@ -180,6 +218,9 @@ impl TestCell {
     fn run_method(&self, method: Option<&Method>, payload: &[u8]) {
         let (method, source) = host::call_host(|transaction| {
             let method = method.ok_or_else(|| transaction.create_unknown_method_error())?;
+            if method.is_private {
+                transaction.check_private_access()?;
+            }
             Ok((method, transaction.get_migration_source()))
         });
         if let Some((hook, source)) = self.cell_type.migration_hook.zip(source) {
@@ -195,7 +236,7 @@ impl TestCell {
         host::run_entry_point(|| (method.handler)(payload));
     }
 
-    fn commit_effects(&mut self, effects: Effects) {
+    fn commit_effects(&mut self, effects: Effects, cause: Option<Arc<Cause>>) {
         self.state_deployment = self.deployment;
         self.state_version = effects.state_version.unwrap_or(self.state_version);
         effects.apply_writes(&mut self.state);
@@ -210,7 +251,7 @@ impl TestCell {
             payload: convert_to_value(&send.payload),
         }));
         for (name, setting) in effects.timers {
-            self.clock.set_timer(name, setting);
+            self.clock.set_timer(name, setting, cause.clone());
         }
     }
 }

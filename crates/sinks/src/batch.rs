@@ -103,6 +103,8 @@ impl Batch {
             token: String,
             time: String,
             payload: Box<RawValue>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            cause_id: Option<String>,
         }
         #[derive(Serialize)]
         struct Body<'a> {
@@ -114,6 +116,7 @@ impl Batch {
             token: event.token.to_string(),
             time: format_unix_time(event.time),
             payload: convert_to_json(&event.payload),
+            cause_id: event.cause_id.map(|id| id.to_string()),
         });
         serde_json::to_string(&Body { events: records.collect() }).expect("it has no map")
     }

@@ -180,6 +180,7 @@ impl Endpoint {
         &self,
         content_type: &'static str,
         idempotency_key: u128,
+        cause_id: Option<cellswarm_types::CauseId>,
         body: Bytes,
         deadline: Instant,
     ) -> Result<Answer, Failure> {
@@ -192,6 +193,9 @@ impl Endpoint {
             .header(IDEMPOTENCY_KEY, format!("{idempotency_key:032x}"))
             .body(Full::new(body))
             .expect("the URL and the headers are valid");
+        if let Some(id) = cause_id.and_then(|id| id.to_string().try_into().ok()) {
+            request.headers_mut().insert(cellswarm_api::headers::CAUSE_ID, id);
+        }
         request.headers_mut().extend(target.headers.clone());
         let connection = capture_connection(&mut request);
         let exchange = async {

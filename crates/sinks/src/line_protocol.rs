@@ -26,6 +26,9 @@ pub(crate) fn append_line(text: &mut String, cell: &CellName, event: &Event) {
         // A point needs a field.
         fields.insert("is_empty".into(), "true".into());
     }
+    if let Some(id) = event.cause_id {
+        fields.entry("cause_id".into()).or_insert_with(|| format!("\"{id}\""));
+    }
     // The names of events and types need no escapes.
     _ = write!(text, "{measurement},cell={},type={}", escape_key(cell.as_str()), cell.type_name());
     for (index, (key, value)) in fields.iter().enumerate() {

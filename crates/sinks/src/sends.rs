@@ -132,7 +132,13 @@ impl SinkService {
         let deadline = limit_time(start_time.elapsed() + REQUEST_TIMEOUT);
         let (key, body) = (attempt.idempotency_key, attempt.payload);
         // The box keeps the task of a waiting attempt small.
-        let request = Box::pin(sink.endpoint.post_body("application/json", key, body, deadline));
+        let request = Box::pin(sink.endpoint.post_body(
+            "application/json",
+            key,
+            attempt.cause_id,
+            body,
+            deadline,
+        ));
         let (failure, retry_after) = match request.await {
             Ok(answer) if !is_transient_status(answer.status) => {
                 return self.finish_send(&sink, &answer);

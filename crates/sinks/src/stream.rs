@@ -176,6 +176,7 @@ impl Stream {
             let request = self.sink.endpoint.post_body(
                 content_type,
                 key,
+                None,
                 body.into(),
                 Instant::now() + REQUEST_TIMEOUT,
             );

@@ -5,13 +5,13 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{DecodeError, decode, decode_next, encode};
 use crate::mutation::is_mutation_active;
 use crate::{
-    CellError, CellName, ClockInstant, ClockReading, ErrorCode, GENERATION_SHIFT, ReplicaSet,
-    SwarmTime, UnixTime, Version, get_generation, get_generation_start,
+    CauseId, CellError, CellName, ClockInstant, ClockReading, ErrorCode, GENERATION_SHIFT,
+    ReplicaSet, SwarmTime, UnixTime, Version, get_generation, get_generation_start,
 };
 
 /// Orders the events of one cell. Its text form is `GENERATION-VERSION-INDEX`.
@@ -56,7 +56,7 @@ impl FromStr for FencingToken {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
     pub token: FencingToken,
     /// The calendar time of the run that emitted the event.
@@ -74,6 +74,45 @@ pub struct Event {
     pub fallback: Option<Bytes>,
     /// True if the event is the fallback of one that has expired, or whose cell was deleted.
     pub is_fallback: bool,
+    pub cause_id: Option<CauseId>,
+}
+
+/// The last two fields of an [`Event`]. Without a cause, it has the encoding of `is_fallback` alone,
+/// which was the last field up to disk format 5.
+#[derive(Serialize, Deserialize)]
+enum EventSuffix {
+    Emitted,
+    Fallback,
+    TrackedEmitted(CauseId),
+    TrackedFallback(CauseId),
+}
+
+impl Serialize for Event {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let suffix = match (self.cause_id, self.is_fallback) {
+            (None, false) => EventSuffix::Emitted,
+            (None, true) => EventSuffix::Fallback,
+            (Some(id), false) => EventSuffix::TrackedEmitted(id),
+            (Some(id), true) => EventSuffix::TrackedFallback(id),
+        };
+        let prefix = (self.token, self.time, &self.name, &self.payload, self.swarm_time);
+        (prefix, self.is_retained, &self.expiry, &self.emitted_at, &self.fallback, suffix)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Event {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (prefix, fallback, suffix): (Format3Event, _, _) =
+            Deserialize::deserialize(deserializer)?;
+        let (cause_id, is_fallback) = match suffix {
+            EventSuffix::Emitted => (None, false),
+            EventSuffix::Fallback => (None, true),
+            EventSuffix::TrackedEmitted(id) => (Some(id), false),
+            EventSuffix::TrackedFallback(id) => (Some(id), true),
+        };
+        Ok(Self { fallback, is_fallback, cause_id, ..prefix.into() })
+    }
 }
 
 /// The encoding of an [`Event`] in the cells and MQTT sessions of disk format 3.
@@ -120,17 +159,19 @@ impl Event {
             emitted_at: None,
             fallback: None,
             is_fallback: false,
+            cause_id: None,
         }
     }
 
     /// Returns the retained event that replaces this one at its expiry. It has the next token,
-    /// which the cell has reserved, the same times, and no expiry.
+    /// which the cell has reserved, the same times and cause, and no expiry.
     pub fn create_fallback(&self) -> Option<Self> {
         let payload = self.fallback.clone()?;
         let token = FencingToken { index: self.token.index.saturating_add(1), ..self.token };
         Some(Self {
             swarm_time: self.swarm_time,
             is_fallback: true,
+            cause_id: self.cause_id,
             ..Self::new(token, self.time, self.name.clone(), payload)
         })
     }

@@ -1,12 +1,14 @@
 //! The boundary between the protocol and the engine that runs cells' code.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::history::SeriesChange;
 use crate::{
-    CalendarTime, CellError, CellName, ContentId, DeploymentNumber, ErrorCode, KeyRange, SwarmTime,
-    Table,
+    CalendarTime, Cause, CellError, CellName, ContentId, DeploymentNumber, ErrorCode, KeyRange,
+    MessageContext, SwarmTime, Table,
 };
 
 /// The size limit of a message payload and of a reply.
@@ -68,6 +70,7 @@ pub struct Invocation {
     pub cell: CellName,
     pub method: String,
     pub payload: Bytes,
+    pub message: MessageContext,
     /// Pages of it may be evicted. A run that needs one ends with [`RunOutcome::from_miss`].
     pub state: Table,
     /// If true, a write or any other effect is a `handler_error`.
@@ -98,6 +101,7 @@ impl Invocation {
             cell,
             method: method.into(),
             payload,
+            message: MessageContext::default(),
             state: Table::default(),
             is_read_only: false,
             min_deployment: 0,
@@ -146,6 +150,8 @@ pub struct RunOutcome {
     pub is_read_only: bool,
     /// If present, `result` is `unavailable`, and the run must be repeated with more of its state.
     pub miss: Option<Box<StateMiss>>,
+    /// That of the run's message, or of the chain that the run has started. Its effects inherit it.
+    pub cause: Option<Arc<Cause>>,
 }
 
 /// A run has needed keys of an evicted page.
@@ -176,6 +182,7 @@ impl RunOutcome {
             has_read_time: false,
             is_read_only: false,
             miss: None,
+            cause: None,
         }
     }
 

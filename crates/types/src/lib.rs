@@ -4,6 +4,7 @@
 //! so reordering their fields or variants changes that format.
 
 mod base;
+mod cause;
 mod clock;
 pub mod codec;
 mod consumer;
@@ -40,6 +41,7 @@ mod value;
 pub mod version;
 
 pub use base::*;
+pub use cause::*;
 pub use clock::*;
 pub use consumer::*;
 pub use delivery_log::*;

@@ -1,5 +1,6 @@
 //! Requests to cells, as an ingress node accepts them, and their responses.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,9 +8,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupNumber, CellError, CellId, CellName, Config, ConsumerRequest, CurrentValues,
-    DeploymentNumber, ErrorCode, ErrorRecord, Event, EventPosition, EventStream, Expiry, KeyState,
-    MessageId, ReplicaId, SendAttempt, SwarmTime, TimerDescription, Version, codec,
+    BackupNumber, Cause, CauseId, CellError, CellId, CellName, Config, ConsumerRequest,
+    CurrentValues, DeploymentNumber, ErrorCode, ErrorRecord, Event, EventPosition, EventStream,
+    Expiry, KeyState, MessageId, ReplicaId, SendAttempt, SwarmTime, TimerDescription, Version,
+    codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,15 +22,43 @@ pub struct Request {
     /// A second ID, for a message that can arrive again under another `message_id`. If the cell has
     /// an outcome for it, that becomes the outcome of `message_id` too, without `sequence` details.
     pub original_id: Option<Box<MessageId>>,
-    /// After it, a `Call` that has no outcome yet fails with `expired`.
-    pub expiry: Option<Box<Expiry>>,
+    pub extension: Option<Box<RequestExtension>>,
     pub operation: Operation,
+}
+
+/// What most requests lack. One byte encodes the absence of all of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestExtension {
+    /// After it, a `Call` that has no outcome yet fails with `expired`.
+    expiry: Option<Expiry>,
+    /// Of a tracked `Call` or `Send`.
+    cause: Option<Arc<Cause>>,
 }
 
 impl Request {
     /// Returns a request without a message ID.
     pub fn new(cell: CellName, operation: Operation) -> Self {
-        Self { cell, message_id: None, original_id: None, expiry: None, operation }
+        Self { cell, message_id: None, original_id: None, extension: None, operation }
+    }
+
+    pub fn get_expiry(&self) -> Option<Expiry> {
+        self.extension.as_ref()?.expiry
+    }
+
+    pub fn set_expiry(&mut self, expiry: Expiry) {
+        self.extension.get_or_insert_default().expiry = Some(expiry);
+    }
+
+    pub fn get_cause(&self) -> Option<&Arc<Cause>> {
+        self.extension.as_ref()?.cause.as_ref()
+    }
+
+    pub fn get_cause_id(&self) -> Option<CauseId> {
+        self.get_cause().map(|cause| cause.id)
+    }
+
+    pub fn set_cause(&mut self, cause: Arc<Cause>) {
+        self.extension.get_or_insert_default().cause = Some(cause);
     }
 }
 

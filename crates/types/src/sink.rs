@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{CellError, CellId, CellName, Expiry};
+use crate::{CauseId, CellError, CellId, CellName, Expiry};
 
 /// The only method of a sink.
 pub const SINK_METHOD: &str = "post";
@@ -25,6 +25,7 @@ pub struct SinkAttempt {
     /// The catalog had this revision when the handler ran.
     pub catalog_revision: u64,
     pub expiry: Option<Expiry>,
+    pub cause_id: Option<CauseId>,
     /// True if the endpoint has failed an earlier attempt of this host.
     pub is_retry: bool,
 }

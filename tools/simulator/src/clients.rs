@@ -129,7 +129,7 @@ impl Clients {
             cell: command.cell.clone(),
             message_id,
             original_id: None,
-            expiry: None,
+            extension: None,
             operation,
         });
         let id = message_id.map(|id| (id.sender, id.sequence));

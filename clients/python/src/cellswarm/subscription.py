@@ -43,6 +43,8 @@ class Event:
     """The payload to apply after `expires_in`, unless a newer event of this name has arrived."""
     is_fallback: bool = False
     """True if this is the fallback of an event that expired, or whose cell was deleted."""
+    cause_id: str | None = None
+    """Identifies the first message of the chain that has led to the event, if that is tracked."""
 
     def parse_json(self) -> Any:
         return json.loads(self.payload)
@@ -82,6 +84,7 @@ def _create_event(token: str, name: str, data: str, fields: Mapping[str, Any]) -
         expires_in=None if expires_in_ms is None else int(expires_in_ms) / 1000,
         fallback=fallback,
         is_fallback="is_fallback" in fields,
+        cause_id=fields.get("cause_id"),
     )
 
 
@@ -96,7 +99,9 @@ def _apply_delay(event: Event, delay: float) -> Event | None:
     # The cell has reserved the next token for the fallback.
     generation, version, index = _parse_token(event.token)
     token = f"{generation}-{version}-{index + 1}"
-    return Event(token, event.name, event.fallback, event.time, event.cell, is_fallback=True)
+    return replace(
+        event, token=token, payload=event.fallback, expires_in=None, fallback=None, is_fallback=True
+    )
 
 
 class _StreamClock:

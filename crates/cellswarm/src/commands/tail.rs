@@ -69,11 +69,15 @@ enum Content {
         fallback: Option<Payload>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         is_fallback: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        cause_id: Option<String>,
     },
     Log {
         id: String,
         time: String,
         text: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        cause_id: Option<String>,
     },
     Gap {
         stream: Stream,
@@ -188,7 +192,8 @@ async fn retry_transient_errors<T>(
 }
 
 fn convert_event(stream: Stream, event: CellEvent) -> Content {
-    let CellEvent { token, time, name, payload, expires_in, fallback, is_fallback } = event;
+    let CellEvent { token, time, name, payload, expires_in, fallback, is_fallback, cause_id } =
+        event;
     let (id, time) = (token.to_string(), format!("{time:.3}"));
     match stream {
         Stream::Events => Content::Event {
@@ -199,26 +204,40 @@ fn convert_event(stream: Stream, event: CellEvent) -> Content {
             expires_in_ms: expires_in.map(|lifetime| lifetime.as_millis() as u64),
             fallback: fallback.as_deref().map(Payload::from_bytes),
             is_fallback,
+            cause_id,
         },
-        Stream::Logs => {
-            Content::Log { id, time, text: String::from_utf8_lossy(&payload).into_owned() }
-        }
+        Stream::Logs => Content::Log {
+            id,
+            time,
+            text: String::from_utf8_lossy(&payload).into_owned(),
+            cause_id,
+        },
     }
 }
 
 /// `prefix` names the cell, if there are many.
 fn format_content(content: &Content, prefix: &str) -> String {
     match content {
-        Content::Event { id, time, name, payload, expires_in_ms, fallback, is_fallback } => {
+        Content::Event {
+            id,
+            time,
+            name,
+            payload,
+            expires_in_ms,
+            fallback,
+            is_fallback,
+            cause_id,
+        } => {
             let mut text = format!("{time}  {prefix}{id}  event  {name}  {payload}");
             text.extend(
                 expires_in_ms.map(|lifetime_ms| format!("  (expires in {lifetime_ms} ms)")),
             );
             text.extend(fallback.iter().map(|fallback| format!("  (falls back to {fallback})")));
             text.extend(is_fallback.then_some("  (fallback)"));
+            text.extend(cause_id.iter().map(|id| format!("  (cause {id})")));
             text
         }
-        Content::Log { id, time, text } => {
+        Content::Log { id, time, text, .. } => {
             format!("{time}  {prefix}{id}  log    {}", escape_control_characters(text))
         }
         Content::Gap { stream: Stream::Events } => {

@@ -3,6 +3,7 @@
 
 mod backup;
 mod calls;
+mod causes;
 mod damaged_values;
 mod deletion;
 mod deployments;

@@ -1,5 +1,6 @@
 //! The node's side of one run of a script: applies the child's host calls to the transaction.
 
+use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
 
@@ -89,6 +90,7 @@ impl TaskSettings {
             cell: invocation.cell.as_str(),
             method: &invocation.method,
             payload: Slice(&invocation.payload),
+            message: Cow::Borrowed(&invocation.message),
             migration_source: invocation.get_migration_source(deployment.number),
             state_version: invocation.state_version,
             unix_ms: invocation.calendar.unix_ms,
@@ -199,6 +201,7 @@ impl Exchange {
             Command::CancelTimer(name) => transaction.cancel_timer(name)?,
             Command::ChangeSeries(name, sample) => transaction.change_series(name, sample)?,
             Command::ReadTime => _ = transaction.read_time(),
+            Command::StartTracking => transaction.start_tracking(),
             Command::WriteLog(line) => transaction.write_log(line),
             Command::SetReply(reply) => transaction.set_reply(reply.0)?,
             Command::RejectUnknownMethod => return Err(transaction.create_unknown_method_error()),

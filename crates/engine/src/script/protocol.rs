@@ -7,12 +7,13 @@
 //!
 //! Each frame of the child ends with its CPU time since the previous one: microseconds, as a `u32`.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_types::codec::serialize_bytes;
 use cellswarm_types::{
-    CellError, CellSend, ContentId, DeploymentNumber, EmittedEvent, TimerSetting,
+    CellError, CellSend, ContentId, DeploymentNumber, EmittedEvent, MessageContext, TimerSetting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,7 @@ pub const RETAINED_BUFFER_BYTES: usize = 128 << 10;
 pub struct Slice<'a>(#[serde(serialize_with = "serialize_bytes")] pub &'a [u8]);
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it is nearly always `Run`, and never stored")]
 pub enum Task<'a> {
     /// The response is one frame with a `Result<CompiledScript, CellError>`.
     Compile {
@@ -50,6 +52,7 @@ pub struct RunTask<'a> {
     pub cell: &'a str,
     pub method: &'a str,
     pub payload: Slice<'a>,
+    pub message: Cow<'a, MessageContext>,
     pub migration_source: Option<DeploymentNumber>,
     pub state_version: u32,
     pub unix_ms: u64,
@@ -111,6 +114,7 @@ pub enum Command<'a> {
     CancelTimer(&'a str),
     ChangeSeries(&'a str, Option<f64>),
     ReadTime,
+    StartTracking,
     WriteLog(&'a str),
     SetReply(Slice<'a>),
     RejectUnknownMethod,

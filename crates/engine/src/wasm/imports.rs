@@ -200,6 +200,9 @@ fn define_run_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError>
         fn read_local_time(output: u64) {
             memory.write_output(output, transaction.read_local_time()?.as_bytes())
         }
+        fn read_message(output: u64) {
+            memory.write_output(output, transaction.read_message().as_bytes())
+        }
         fn set_reply(reply: u64) {
             transaction.set_reply(memory.read_bytes(reply)?)
         }

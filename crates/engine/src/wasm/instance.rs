@@ -18,8 +18,8 @@ type EntryPoint = TypedFunc<u32, ()>;
 pub(super) struct WasmInstance {
     store: Store<HostState>,
     snapshot: Snapshot,
-    /// The entry point and read-only flag of each method.
-    methods: FxHashMap<String, (EntryPoint, bool)>,
+    /// The entry point of each method, and whether it is read-only, and private.
+    methods: FxHashMap<String, (EntryPoint, bool, bool)>,
     migration_hook: Option<MigrationHook>,
     state_version: Option<u32>,
 }
@@ -47,7 +47,8 @@ impl WasmInstance {
         let (mut methods, mut migration_hook) = (FxHashMap::default(), None);
         for name in module.exports().map(|export| export.name()) {
             if let Some(method) = parse_method_export(name) {
-                methods.insert(method.name, (get_entry_point(name)?, method.is_read_only));
+                let entry = (get_entry_point(name)?, method.is_read_only, method.is_private);
+                methods.insert(method.name, entry);
             } else if name == MIGRATION_EXPORT {
                 migration_hook = Some(match instance.get_typed_func(&store, name) {
                     Ok(hook) => MigrationHook::WithVersion(hook),
@@ -94,9 +95,12 @@ impl WasmInstance {
 
     fn call_entry_points(&mut self, method: &str) -> Result<(), wasmi::Error> {
         let transaction = self.store.data_mut().transaction_mut();
-        let Some(&(entry_point, is_read_only)) = self.methods.get(method) else {
+        let Some(&(entry_point, is_read_only, is_private)) = self.methods.get(method) else {
             return Err(HostFailure(transaction.create_unknown_method_error()).into());
         };
+        if is_private {
+            transaction.check_private_access().map_err(HostFailure)?;
+        }
         let payload_length = transaction.payload().len() as u32;
         let version = transaction.get_state_version();
         match self.migration_hook.zip(transaction.get_migration_source()) {

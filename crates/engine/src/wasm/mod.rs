@@ -1,8 +1,9 @@
 //! Validates and compiles a Wasm module for the wasmi interpreter.
 //!
-//! A module exports `memory`, a function `call:NAME` or `read:NAME` for each method, which receives
-//! the payload length, and optionally `migrate`, which receives the state's deployment number and
-//! optionally its version. The name of an export `state-version:N` declares the code's version.
+//! A module exports `memory`, a function `call:NAME`, `read:NAME` or `private:NAME` for each method,
+//! which receives the payload length, and optionally `migrate`, which receives the state's deployment
+//! number and optionally its version. The name of an export `state-version:N` declares the code's version.
+//! A module tracks causes if it imports `read_message`, or has an export `tracks-causes:true`.
 
 mod imports;
 mod instance;
@@ -70,10 +71,12 @@ impl WasmModule {
     }
 
     pub fn describe_exports(&self) -> ModuleDescription {
-        let exports = self.module.exports();
+        let tracks_causes = self.module.imports().any(|import| import.name() == "read_message")
+            || self.module.get_export("tracks-causes:true").is_some();
+        let methods = self.module.exports().filter_map(|export| parse_method_export(export.name()));
         ModuleDescription {
             language: Language::Wasm,
-            methods: exports.filter_map(|export| parse_method_export(export.name())).collect(),
+            methods: methods.map(|method| crate::Method { tracks_causes, ..method }).collect(),
             has_migration: self.module.get_export(MIGRATION_EXPORT).is_some(),
             state_version: find_state_version(&self.module),
         }
@@ -97,10 +100,13 @@ impl WasmModule {
 }
 
 fn parse_method_export(export_name: &str) -> Option<crate::Method> {
-    let (kind @ ("call" | "read"), name) = export_name.split_once(':')? else { return None };
+    let (kind @ ("call" | "read" | "private"), name) = export_name.split_once(':')? else {
+        return None;
+    };
     Some(crate::Method {
         name: name.to_owned(),
         is_read_only: kind == "read",
+        is_private: kind == "private",
         ..Default::default()
     })
 }

@@ -2,6 +2,7 @@
 
 mod examples;
 mod isolation;
+mod messages;
 mod scheduling;
 mod validation;
 

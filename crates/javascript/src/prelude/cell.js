@@ -101,6 +101,9 @@ export default function createCell(nativeFunctions) {
     get isTimeVerified() {
       return host.isTimeVerified();
     },
+    get message() {
+      return JSON.parse(host.readMessage());
+    },
     getLocalTime: () => JSON.parse(host.readLocalTime()),
     state: createState(),
     emit: (name, payload = null, options) => emitEvent(name, payload, false, options),

@@ -8,6 +8,8 @@ interface Host {
   isTimeVerified(): boolean;
   /** Returns the JSON of a `CellLocalTime`. */
   readLocalTime(): string;
+  /** Returns the JSON of a `CellMessage`. */
+  readMessage(): string;
   /** Returns local time minus UTC. `timeZone` defaults to the site's. */
   getUtcOffsetMs(unixMs: number, timeZone: string | undefined): number;
   generateRandom: () => number;

@@ -66,7 +66,7 @@ export class TestCell {
   #index;
   /** @type {import("cellswarm:test").RecordedEvent[]} */
   #events = [];
-  /** @type {[sequence: number, send: import("cellswarm:test").RecordedSend][]} */
+  /** @type {[sequence: number, send: import("cellswarm:test").RecordedSend, cause: unknown][]} */
   #sends = [];
   /** @type {string[]} */
   #logLines = [];
@@ -88,14 +88,14 @@ export class TestCell {
   }
 
   /** @param {string} method @param {unknown} payload */
-  call(method, payload) {
-    return this.#runMethod("Call", method, payload);
+  call(method, payload, { caller = "test" } = {}) {
+    return this.#runMethod({ Call: caller }, method, payload);
   }
 
-  /** @param {string} kind @param {string} method @param {unknown} payload */
-  #runMethod(kind, method, payload) {
+  /** @param {object} sender A `Sender` of cells.rs. @param {string} method @param {unknown} payload */
+  #runMethod(sender, method, payload) {
     return this.#applyOperation({
-      Call: { kind, method, payload: payload === undefined ? [] : [payload] },
+      Call: { sender, method, payload: payload === undefined ? [] : [payload] },
     });
   }
 
@@ -159,7 +159,7 @@ export class TestCell {
   /** @param {TestCell[]} destinations */
   deliverSends(...destinations) {
     for (const entry of [...this.#sends]) {
-      const [sequence, { destination, method, payload, onReply, onError }] = entry;
+      const [sequence, { destination, method, payload, onReply, onError }, cause] = entry;
       const cell = destinations.find(({ name }) => name === destination);
       if (!cell) continue;
       this.#sends.splice(this.#sends.indexOf(entry), 1);
@@ -167,7 +167,8 @@ export class TestCell {
       try {
         this.#applyOperation({ RemoveSend: sequence });
         hasArrived = true;
-        [callback, outcome] = [onReply, { reply: cell.#runMethod("Send", method, payload) }];
+        const reply = cell.#runMethod({ Send: [this.name, cause] }, method, payload);
+        [callback, outcome] = [onReply, { reply }];
       } catch (failure) {
         if (!onError || !(failure instanceof Error)) throw failure;
         const [error, message] = failure.message.split(/: (.*)/s);
@@ -176,7 +177,7 @@ export class TestCell {
         [callback, outcome] = [onError, { error, message }];
       }
       const argument = { destination, method, payload: payload ?? null, ...outcome };
-      if (callback) this.#runMethod("Callback", callback, argument);
+      if (callback) this.#runMethod({ Callback: cause }, callback, argument);
     }
   }
 }

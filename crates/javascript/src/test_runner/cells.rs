@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -10,7 +11,8 @@ use cellswarm_engine::{Method, ModuleDescription, inspect_module};
 use cellswarm_handler_api::{ManualClock, ManualOutbox, get_utc_offset_ms};
 use cellswarm_types::history::Bucket;
 use cellswarm_types::{
-    CalendarTime, CellName, DeploymentNumber, Effects, Invocation, RunKind, Table,
+    CalendarTime, Cause, CellName, DeploymentNumber, Effects, Invocation, MessageContext,
+    MessageKind, RunKind, Table,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -36,7 +38,7 @@ pub enum Operation {
     Call {
         method: String,
         payload: Vec<Value>,
-        kind: RunKind,
+        sender: Sender,
     },
     AdvanceTime(u64),
     SetTime {
@@ -54,14 +56,22 @@ pub enum Operation {
     PutState(String, Value),
 }
 
+#[derive(Deserialize)]
+pub enum Sender {
+    /// With the name of the token.
+    Call(String),
+    Send(CellName, Option<Arc<Cause>>),
+    Callback(Option<Arc<Cause>>),
+}
+
 #[derive(Default, Serialize)]
 struct Response {
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<Value>,
     error: Option<String>,
     events: Vec<Value>,
-    /// Each with its sequence in the outbox.
-    sends: Vec<(u64, Value)>,
+    /// Each with its sequence in the outbox, and its cause.
+    sends: Vec<(u64, Value, Option<Arc<Cause>>)>,
     log_lines: Vec<String>,
 }
 
@@ -170,20 +180,27 @@ impl TestCell {
         response: &mut Response,
     ) -> Result<Option<Value>> {
         match operation {
-            Operation::Call { method, mut payload, kind } => {
+            Operation::Call { method, mut payload, sender } => {
+                let message = self.describe_message(sender);
                 let payload = payload.pop().map(|value| value.to_string()).unwrap_or_default();
-                return self.run_method(deployment, &method, payload.into(), kind, response);
+                return self.run_method(deployment, &method, payload.into(), message, response);
             }
             Operation::AdvanceTime(duration_ms) => {
                 let (end_ms, mut firing_count) =
                     (self.clock.calendar().unix_ms.saturating_add(duration_ms), 0);
-                while let Some((timer, kind)) = self.clock.advance_to_next_timer(end_ms) {
+                while let Some((timer, kind, message)) = self.clock.advance_to_next_timer(end_ms) {
                     firing_count += 1;
                     ensure!(
                         firing_count <= MAX_FIRING_COUNT,
                         "over {MAX_FIRING_COUNT} timers fired in one step"
                     );
-                    self.run_method(deployment, &timer.method, timer.payload, kind, response)?;
+                    self.run_method(
+                        deployment,
+                        &timer.method,
+                        timer.payload,
+                        (kind, message),
+                        response,
+                    )?;
                 }
             }
             Operation::SetTime { unix_ms, time_zone, is_verified } => {
@@ -229,15 +246,35 @@ impl TestCell {
         Ok(None)
     }
 
+    fn describe_message(&self, sender: Sender) -> (RunKind, MessageContext) {
+        match sender {
+            Sender::Call(caller) => {
+                let identity = (self.name.as_str(), self.run_count);
+                (RunKind::Call, self.clock.describe_call(&caller, identity))
+            }
+            Sender::Send(source, cause) => {
+                let (kind, source) = (MessageKind::Send, Some(source));
+                (RunKind::Send, MessageContext { kind, source, cause })
+            }
+            Sender::Callback(cause) => {
+                let kind = MessageKind::Callback;
+                (RunKind::Callback, MessageContext { kind, source: None, cause })
+            }
+        }
+    }
+
     fn run_method(
         &mut self,
         deployment: &mut Deployment,
         method: &str,
         payload: Bytes,
-        kind: RunKind,
+        (kind, message): (RunKind, MessageContext),
         response: &mut Response,
     ) -> Result<Option<Value>> {
-        let is_read_only = deployment.find_method(method).is_some_and(|method| method.is_read_only);
+        let definition = deployment.find_method(method);
+        let is_read_only = definition.is_some_and(|method| method.is_read_only);
+        let is_tracked =
+            kind != RunKind::Call || definition.is_some_and(|method| method.tracks_causes);
         let driver = &mut deployment.driver;
         driver.registry.install(
             self.name.type_name(),
@@ -252,6 +289,7 @@ impl TestCell {
             state_version: self.state_version,
             calendar: self.clock.calendar().clone(),
             random_seed: self.run_count,
+            message: if is_tracked { message } else { MessageContext::default() },
             is_committed_work: kind != RunKind::Call,
             ..Invocation::new(self.name.clone(), method, payload)
         });
@@ -263,18 +301,24 @@ impl TestCell {
             let clock = self.clock.read_elapsed_time();
             let first_sequence =
                 self.outbox.add_sends(&clock, &self.name, (method, kind), &effects)?;
-            self.commit_effects(effects, first_sequence, response);
+            self.commit_effects(effects, outcome.cause, first_sequence, response);
         }
         Ok(reply)
     }
 
-    fn commit_effects(&mut self, effects: Effects, first_sequence: u64, response: &mut Response) {
+    fn commit_effects(
+        &mut self,
+        effects: Effects,
+        cause: Option<Arc<Cause>>,
+        first_sequence: u64,
+        response: &mut Response,
+    ) {
         self.state_deployment = self.deployment.1;
         self.state_version = effects.state_version.unwrap_or(self.state_version);
         effects.apply_writes(&mut self.state);
         self.clock.apply_series_changes(&effects.series_changes);
         for (name, setting) in effects.timers {
-            self.clock.set_timer(name, setting);
+            self.clock.set_timer(name, setting, cause.clone());
         }
         response.events.extend(effects.events.iter().map(|event| {
             let retain = (!event.is_retained).then_some(false);
@@ -295,7 +339,7 @@ impl TestCell {
                 "onError": send.on_error,
                 "expiresInMs": send.expires_in_ms,
             });
-            (sequence, create_record(fields, &send.payload))
+            (sequence, create_record(fields, &send.payload), cause.clone())
         }));
     }
 }

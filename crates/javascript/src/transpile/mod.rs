@@ -23,6 +23,7 @@ pub use self::functions::FunctionMap;
 use self::functions::{FunctionOffsets, list_functions};
 use crate::bundle::SourceFile;
 use crate::image_hints::list_object_literals;
+use crate::message_use::reads_cell_message;
 
 /// Pairs of a generated (line, column) and the source line that starts there, all 1-based, sorted.
 #[derive(Default, Serialize, Deserialize)]
@@ -44,6 +45,7 @@ pub struct TranspiledSource {
     pub functions: Vec<FunctionOffsets>,
     /// The keys of its first object literals.
     pub key_lists: BTreeSet<Vec<String>>,
+    pub reads_message: bool,
 }
 
 pub fn parse_source<'a>(allocator: &'a Allocator, file: &'a SourceFile) -> ParserReturn<'a> {
@@ -110,6 +112,7 @@ pub fn transpile_source(file: &SourceFile) -> Result<TranspiledSource, String> {
         imports: list_imports(&parsed.program),
         functions: list_functions(&parsed.program),
         key_lists: list_object_literals(&parsed.program),
+        reads_message: reads_cell_message(&parsed.program),
     })
 }
 

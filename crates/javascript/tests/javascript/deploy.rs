@@ -16,8 +16,7 @@ fn lists_methods_with_read_only_flags() {
         name: "get".into(),
         is_read_only: true,
         has_text_payload: true,
-        payload_type: None,
-        payload_warning: None,
+        ..Method::default()
     };
     let methods = [
         get,

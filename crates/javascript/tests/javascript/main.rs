@@ -3,6 +3,7 @@
 mod api;
 mod batches;
 mod bundler;
+mod causes;
 mod compilation;
 mod deploy;
 mod isolation;

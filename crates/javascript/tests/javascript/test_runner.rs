@@ -30,6 +30,17 @@ fn run_tests(source: &str) -> Vec<String> {
       sample: (cell, value) => cell.recordSample('ph', value),
     };";
     fs::write(directory.path().join("cell.ts"), cell).unwrap();
+    let chain = "export const privateMethods = ['finish'];
+    export default {
+      start(cell) {
+        cell.setTimer('finish', { delayMs: 5 });
+        cell.send('chain/b', 'report', null, { onReply: 'finish' });
+        return cell.message;
+      },
+      report: (cell) => cell.emit('message', cell.message),
+      finish: (cell) => cell.emit('message', cell.message),
+    };";
+    fs::write(directory.path().join("chain.ts"), chain).unwrap();
     collect_errors(&path)
 }
 
@@ -115,6 +126,23 @@ fn test_cell_keeps_history() {
           assert.equal(cell.getHistory('ph').length, 2);
           cell.deleteCell();
           assert.equal(cell.getHistory('ph'), []);
+        });",
+    );
+    assert_eq!(errors, [""]);
+}
+
+#[test]
+fn test_cells_pass_on_the_cause() {
+    let errors = run_tests(
+        "test('cause', () => {
+          const [first, second] = ['chain/a', 'chain/b'].map((name) => new TestCell('chain.ts', name));
+          const call = first.call('start', null, { caller: 'probe' });
+          assert.equal([call.kind, call.caller, call.receivedAt], ['call', 'probe', Date.UTC(2030, 0)]);
+          first.advanceTime(5);
+          first.deliverSends(second);
+          assert.equal(second.takeEvents()[0].payload, { ...call, kind: 'send', source: 'chain/a' });
+          assert.equal(first.takeEvents().map(({ payload }) => payload), ['timer', 'callback'].map((kind) => ({ ...call, kind })));
+          assert.throws(() => first.call('finish'), 'is private');
         });",
     );
     assert_eq!(errors, [""]);

@@ -9,6 +9,7 @@
 //! A publish that calls nothing is acknowledged only after a quorum read has confirmed the catalog.
 
 mod acknowledgements;
+mod arrival;
 mod call_order;
 mod calls;
 mod pinned_routes;
@@ -27,12 +28,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use arrival::Arrival;
 use call_order::CallOrder;
 pub use calls::CALL_TIMEOUT;
 use calls::{CallQueue, CallState};
 use cellswarm_control::Reservation;
 use cellswarm_types::prefetch::prefetch_memory;
-use cellswarm_types::{CellId, ErrorCode, Expiry};
+use cellswarm_types::{CellId, ErrorCode};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use read_ahead::Intake;
@@ -80,7 +82,7 @@ type Resolution = (Box<Publish>, Progress, Arc<RouteTable>, RouteResults<Resolve
 struct Progress {
     /// Numbers the publishes of a connection.
     arrival_index: u64,
-    expiry: Option<Box<Expiry>>,
+    arrival: Arrival,
     /// The routes of the original of a QoS 2 resend, if they are no longer current.
     pinned_routes: Option<Arc<RouteTable>>,
     /// The hashes of the names of the routes that have a call.
@@ -330,7 +332,7 @@ impl PublishQueue {
         if link.packets.is_version_5() && publish.qos != QoS::AtMostOnce && !publish.dup {
             self.check_receive_maximum()?;
         }
-        let received = ReceivedPublish { expiry: create_expiry(link, &publish), publish, header };
+        let received = ReceivedPublish { arrival: Arrival::new(link, &publish), publish, header };
         match intake {
             Intake::Start => {
                 self.read_ahead.record_start();
@@ -366,11 +368,11 @@ impl PublishQueue {
     fn start_publish(
         &mut self,
         link: &mut Link,
-        ReceivedPublish { publish, header, expiry }: ReceivedPublish,
+        ReceivedPublish { publish, header, arrival }: ReceivedPublish,
     ) -> Result<(), CloseReason> {
         self.arrival_count += 1;
         let mut progress =
-            Progress { arrival_index: self.arrival_count, expiry, ..Progress::default() };
+            Progress { arrival_index: self.arrival_count, arrival, ..Progress::default() };
         self.resends.record_publish(&publish, link.now);
         if self.is_answered_resend(&publish) {
             self.repeat_ignored_acknowledgement(link, &publish);
@@ -710,7 +712,7 @@ impl PublishQueue {
         for result in &mut calls {
             let Ok(ResolvedCall { request, route_hash }) = result else { continue };
             let cell = request.operation.needs_message_id().then(|| request.cell.id());
-            request.expiry.clone_from(&progress.expiry);
+            progress.arrival.apply_to_request(request);
             progress.called_routes.push(route_hash.by_name);
             if cell.is_some_and(|cell| self.has_later_call(cell, progress.arrival_index)) {
                 *result = Err(create_superseded_reason(had_calls));
@@ -919,15 +921,6 @@ fn create_superseded_reason(has_other_calls: bool) -> DropReason {
 }
 
 /// The Message Expiry Interval includes the time for which `publish` may have been in the socket.
-fn create_expiry(link: &Link, publish: &Publish) -> Option<Box<Expiry>> {
-    let interval_seconds = publish.properties.as_ref()?.message_expiry_interval?;
-    let now = link.session.server.control.node().read_clock().get_instant();
-    Some(Box::new(Expiry {
-        start: now.subtract_ms(link.packets.get_max_packet_age().as_millis() as u64),
-        lifetime_ms: u64::from(interval_seconds.get()) * 1000,
-    }))
-}
-
 fn create_discard_reason() -> CloseReason {
     let message =
         "too many publishes waited, so later ones were not run; connect again to resend them";

@@ -11,7 +11,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cellswarm_control::Reservation;
-use cellswarm_types::Expiry;
 use rmqtt_codec::types::Publish;
 use tokio::time::Instant;
 
@@ -34,8 +33,7 @@ pub enum Intake {
 pub struct ReceivedPublish {
     pub publish: Box<Publish>,
     pub header: FixedHeader,
-    /// From its Message Expiry Interval.
-    pub expiry: Option<Box<Expiry>>,
+    pub arrival: super::Arrival,
 }
 
 pub struct ReadAhead {

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_api::{EVENT_GAP_PROPERTY, EVENT_ID_PROPERTY};
+use cellswarm_api::{EVENT_GAP_PROPERTY, EVENT_ID_PROPERTY, headers};
 use cellswarm_control::{Control, Deadline};
 use cellswarm_delivery::{
     DropCause, Environment, FilterStart, GroupStart, Match, Message, Qos, QueueKey, RecordChange,
@@ -167,8 +167,14 @@ impl ConnectionEnvironment<'_> {
     }
 
     fn build_publish(&self, message: &Message, packet_id: Option<NonZeroU16>) -> Publish {
-        let mut user_properties =
-            vec![(EVENT_ID_PROPERTY.into(), message.event.token.to_string().into())];
+        // A packet that is too long loses them in this order.
+        let ids = [
+            (headers::CAUSE_ID, message.event.cause_id.map(|id| id.to_string())),
+            (EVENT_ID_PROPERTY, Some(message.event.token.to_string())),
+        ];
+        let mut user_properties = Vec::from_iter(
+            ids.into_iter().filter_map(|(name, id)| Some((name.into(), id?.into()))),
+        );
         user_properties
             .extend(message.follows_gap.then(|| (EVENT_GAP_PROPERTY.into(), "true".into())));
         let message_expiry_interval = message.expiry_time.map(|time| {

@@ -264,6 +264,7 @@ impl Transaction<'_> {
             emitted_at: (!is_retained).then(|| self.clock.get_instant().into()),
             fallback,
             is_fallback: false,
+            cause_id: self.cause.as_ref().map(|cause| cause.id),
         }
     }
 

@@ -33,7 +33,13 @@ impl Transaction<'_> {
                         self.is_sequence_settled(id, sequence)
                     })?;
                 }
-                Some(self.describe_invocation(method, payload, *is_read_only, 0))
+                Some(self.describe_invocation(
+                    method,
+                    payload,
+                    self.describe_message(request),
+                    *is_read_only,
+                    0,
+                ))
             }
             Operation::Send(send) => {
                 let source = send.source.id();
@@ -43,6 +49,7 @@ impl Transaction<'_> {
                 Some(self.describe_invocation(
                     &send.content.method,
                     &send.content.payload,
+                    self.describe_message(request),
                     false,
                     0,
                 ))

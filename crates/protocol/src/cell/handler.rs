@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use cellswarm_types::history::check_series_changes;
-use cellswarm_types::{CellError, DeploymentNumber, Invocation, RunKind, RunOutcome, Section};
+use cellswarm_types::{
+    CellError, DeploymentNumber, Invocation, MessageContext, MessageKind, Operation, Request,
+    RunKind, RunOutcome, Section,
+};
 
 use super::timers::RetryCondition;
 use super::{MetadataKey, Transaction};
@@ -11,16 +14,29 @@ use super::{MetadataKey, Transaction};
 const MAX_ERROR_MESSAGE_BYTES: usize = 2048;
 
 impl Transaction<'_> {
+    /// `request` is a call or a send.
+    pub(super) fn describe_message(&self, request: &Request) -> MessageContext {
+        match &request.operation {
+            Operation::Send(send) => MessageContext {
+                kind: MessageKind::Send,
+                source: Some(send.source.clone()),
+                cause: request.get_cause().cloned(),
+            },
+            _ => MessageContext::from_call(request.get_cause(), self.clock.calendar.unix_ms),
+        }
+    }
+
     /// The caller sets `run_id` and `random_seed`.
     pub(super) fn create_invocation(
         &mut self,
         method: &str,
         payload: &Bytes,
+        message: MessageContext,
         is_read_only: bool,
         min_deployment: DeploymentNumber,
     ) -> Invocation {
         self.store_inherited_limit();
-        self.describe_invocation(method, payload, is_read_only, min_deployment)
+        self.describe_invocation(method, payload, message, is_read_only, min_deployment)
     }
 
     /// Returns what [`Self::create_invocation`] would, and changes nothing.
@@ -28,10 +44,12 @@ impl Transaction<'_> {
         &self,
         method: &str,
         payload: &Bytes,
+        message: MessageContext,
         is_read_only: bool,
         min_deployment: DeploymentNumber,
     ) -> Invocation {
         Invocation {
+            message,
             state: self.value[Section::State].clone(),
             is_read_only,
             min_deployment: min_deployment.max(self.get_metadata(MetadataKey::Deployment)),
@@ -50,6 +68,7 @@ impl Transaction<'_> {
         kind: RunKind,
         is_read_only: bool,
     ) -> Result<Bytes, CellError> {
+        self.cause = outcome.cause;
         // A read or a failure also shows a deployment to the client, so the cell may not go back.
         if outcome.deployment > self.get_metadata(MetadataKey::Deployment) {
             self.set_metadata(MetadataKey::Deployment, outcome.deployment);

@@ -12,8 +12,8 @@ use cellswarm_types::codec::{DecodeError, decode, decode_next, encode};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellError, CellId, CellName, ErrorCode, ErrorSource, Invocation, MAX_EFFECT_PAYLOAD_BYTES,
-    RunOutcome, Section, SendAttempt, SendContent, SendReceipt, SendStatus, SourceProgress, Value,
-    Version, create_send_expiry_error,
+    MessageContext, RunOutcome, Section, SendAttempt, SendContent, SendReceipt, SendStatus,
+    SourceProgress, Value, Version, create_send_expiry_error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +100,11 @@ pub(crate) fn needs_inbox_eviction(value: &Value, max_inbox_bytes: usize) -> boo
 }
 
 impl Transaction<'_> {
-    pub(super) fn start_incoming_send(&mut self, send: &SendAttempt) -> Step {
+    pub(super) fn start_incoming_send(
+        &mut self,
+        send: &SendAttempt,
+        message: MessageContext,
+    ) -> Step {
         if !is_mutation_active("send_omits_backup_number") {
             self.take_snapshot(send.progress.backup);
         }
@@ -138,7 +142,7 @@ impl Transaction<'_> {
                 *catalog_revision
             },
             is_committed_work: true,
-            ..self.create_invocation(method, payload, false, 0)
+            ..self.create_invocation(method, payload, message, false, 0)
         })
     }
 

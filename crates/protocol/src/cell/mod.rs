@@ -38,6 +38,7 @@ pub(crate) mod timers;
 mod validation;
 mod value_migration;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use backup_snapshot::SnapshotState;
@@ -45,7 +46,7 @@ use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::version::{ClusterVersion, next};
 use cellswarm_types::{
-    BackupNumber, CellId, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite,
+    BackupNumber, Cause, CellId, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite,
     RecordHeader, Section, SwarmTime, UnixTime, Value, Version,
 };
 pub(crate) use forecast::ForecastIds;
@@ -187,6 +188,8 @@ pub(crate) struct Transaction<'a> {
     /// The host must pass these to its outbox.
     pub detected_cycles: Vec<DetectedCycle>,
     is_changed: bool,
+    /// The cause of the events, sends and timers that the transaction adds.
+    cause: Option<Arc<Cause>>,
     /// The events and log lines that the transaction has added.
     segments: Vec<Segment>,
 }
@@ -218,6 +221,7 @@ impl<'a> Transaction<'a> {
             error_counts: Default::default(),
             detected_cycles: Vec::new(),
             is_changed: false,
+            cause: None,
             segments: Vec::new(),
         };
         transaction.time = time.max(transaction.get_metadata(MetadataKey::Time));

@@ -89,6 +89,7 @@ impl Transaction<'_> {
                 return Step::Run(self.create_invocation(
                     method,
                     payload,
+                    self.describe_message(request),
                     *is_read_only,
                     *min_deployment,
                 ));
@@ -128,7 +129,9 @@ impl Transaction<'_> {
                 self.raise_generation(*generation);
                 Ok(Bytes::new())
             }
-            Operation::Send(send) => return self.start_incoming_send(send),
+            Operation::Send(send) => {
+                return self.start_incoming_send(send, self.describe_message(request));
+            }
             Operation::GetSourceProgress { destination } => {
                 Ok(encode_body(self.get_source_progress(*destination)))
             }
@@ -204,7 +207,7 @@ impl Transaction<'_> {
 
     /// Stores the failure of a new request that has expired, so that its successors can run.
     fn refuse_expired_request(&mut self, request: &Request) -> Option<Answer> {
-        let expiry = request.expiry.as_deref()?;
+        let expiry = request.get_expiry()?;
         self.clock.has_expired(expiry.start, expiry.lifetime_ms).then(|| {
             let message = format!(
                 "the message did not run within its expiry of {} ms, and had no effect",

@@ -4,12 +4,15 @@
 //!
 //! The removal of a send commits together with the scheduling of its callback, so that runs once.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use cellswarm_types::codec::{decode_next, encode};
+use cellswarm_types::codec::{decode_next, deserialize_appended_field, encode};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, CellId, CellName, CellSend, ErrorCode, ErrorSource, RunKind, Section, SendAdmission,
-    SendContent, SourceProgress, SwarmTime, Value, Version, get_generation, get_generation_start,
+    Cause, CellError, CellId, CellName, CellSend, ErrorCode, ErrorSource, RunKind, Section,
+    SendAdmission, SendContent, SourceProgress, SwarmTime, Value, Version, get_generation,
+    get_generation_start,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -95,6 +98,12 @@ pub(crate) struct StoredSend {
     pub content: SendContent,
     pub on_reply: Option<String>,
     pub on_error: Option<String>,
+    /// It ends the entry, so its absence takes no byte.
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_appended_field"
+    )]
+    pub cause: Option<Arc<Cause>>,
 }
 
 impl OutboxContent {
@@ -110,7 +119,7 @@ impl OutboxContent {
                     needs_reply: false,
                     has_client_id: true,
                 };
-                Some(StoredSend { content, on_reply: None, on_error: None })
+                Some(StoredSend { content, on_reply: None, on_error: None, cause: None })
             }
             Self::Activation { .. } => None,
             Self::Send(send) | Self::ReservedSend(_, send) | Self::SinkSend(_, send) => Some(send),
@@ -198,7 +207,7 @@ impl Transaction<'_> {
         if on_reply.is_some() || on_error.is_some() {
             self.start_callback_table(self.get_next_send_sequence());
         }
-        let send = StoredSend { content, on_reply, on_error };
+        let send = StoredSend { content, on_reply, on_error, cause: self.cause.clone() };
         match admission {
             SendAdmission::Stored { .. } if destination.is_sink() => {
                 // The instant has a random timeline, so equal cells of two sites get different keys.
@@ -263,6 +272,7 @@ impl Transaction<'_> {
         send: &StoredSend,
         result: &Result<Bytes, CellError>,
     ) {
+        self.cause.clone_from(&send.cause);
         if result.is_err() && is_mutation_active("omit_send_failure") {
             return;
         }

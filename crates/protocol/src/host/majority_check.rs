@@ -35,7 +35,7 @@ impl Host {
         let request = &delivery.forwarded.request;
         let has_expiry = match &request.operation {
             Operation::Send(send) => send.content.expiry.is_some(),
-            _ => request.expiry.is_some(),
+            _ => request.get_expiry().is_some(),
         };
         if !has_expiry || outcome.result.is_err() || outcome.is_read_only {
             return true;

@@ -429,7 +429,9 @@ fn submit_attempt(
     predecessor: Option<u64>,
 ) {
     let entry = get_outbox_entry(source.value, key).expect("the scan has dropped cancelled sends");
-    let operation = entry.content.into_send().map_or(Operation::GetVersion, |send| {
+    let mut send = entry.content.into_send();
+    let cause = send.as_mut().and_then(|send| send.cause.take());
+    let operation = send.map_or(Operation::GetVersion, |send| {
         Operation::Send(Box::new(SendAttempt {
             source: source.name.clone(),
             sequence: key.sequence,
@@ -442,6 +444,7 @@ fn submit_attempt(
             content: send.content,
         }))
     });
-    let request = Request::new(entry.destination, operation);
+    let mut request = Request::new(entry.destination, operation);
+    cause.into_iter().for_each(|cause| request.set_cause(cause));
     submit_host_request(context, source.name.id(), HostRequestKey::Send(key), request);
 }

@@ -46,6 +46,7 @@ impl SinkProgress {
             catalog_revision: send.content.catalog_revision,
             expiry: send.content.expiry.map(|(start, lifetime_ms)| Expiry { start, lifetime_ms }),
             is_retry: self.has_failed,
+            cause_id: send.cause.map(|cause| cause.id),
         }
     }
 

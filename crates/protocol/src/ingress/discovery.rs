@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellResult, Config, ErrorCode, Invocation, Operation, ReplicaSet, Request, Response,
-    RunOutcome, RunStatus, SenderKind, UnixTime,
+    CellId, CellResult, Config, ErrorCode, Invocation, MessageContext, Operation, ReplicaSet,
+    Request, Response, RunOutcome, RunStatus, SenderKind, UnixTime,
 };
 
 use super::routing::charge_retries;
@@ -300,6 +300,7 @@ impl Ingress {
             calendar.replace_time(unix_ms);
         }
         let invocation = Invocation {
+            message: MessageContext::from_call(request.get_cause(), calendar.unix_ms),
             is_read_only: true,
             min_deployment,
             max_queue_delay: Some(compute_max_run_delay(pending.submission.deadline - context.now)),

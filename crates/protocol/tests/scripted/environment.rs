@@ -147,7 +147,7 @@ impl Engine for TestEnvironment {
         }
         let deployment = self.get_deployment(invocation.cell.type_name());
         let is_failing = self.failing_payloads.iter().any(|&payload| invocation.payload == payload);
-        let Invocation { method, payload, state, is_read_only, .. } = invocation;
+        let Invocation { method, payload, state, is_read_only, message, .. } = invocation;
         let text =
             Bytes::from([state.get(b"text").map_or(&[][..], |text| text), &payload].concat());
         let mut effects = Effects { reply: text.clone(), ..Effects::default() };
@@ -192,7 +192,11 @@ impl Engine for TestEnvironment {
             Ok(effects)
         };
         let is_read_only = method == "get";
-        RunStatus::Finished(RunOutcome { is_read_only, ..RunOutcome::new(deployment, result) })
+        RunStatus::Finished(RunOutcome {
+            is_read_only,
+            cause: message.cause,
+            ..RunOutcome::new(deployment, result)
+        })
     }
 }
 

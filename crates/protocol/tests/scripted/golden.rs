@@ -35,7 +35,7 @@ fn create_effects() -> Effects {
 
 /// Returns the value right after the commit of the effects. The swarm's clock is fixed, and the
 /// network delivers one of every `delay_factor` pending messages.
-fn commit_effects(delay_factor: u32) -> Value {
+fn commit_effects(delay_factor: u32, effects: &Effects, cause: Option<Cause>) -> Value {
     let (mut cluster, mut message_count) = (ScriptedCluster::new(), 0);
     cluster.nodes.iter_mut().for_each(|node| node.environment.fixed_swarm_time = Some(2000));
     cluster.set_filter(move |_, _, _| {
@@ -43,7 +43,8 @@ fn commit_effects(delay_factor: u32) -> Value {
         if message_count % delay_factor == 0 { Action::Deliver } else { Action::Delay }
     });
     for method in ["fail", "apply_effects"] {
-        let request = create_call(CELL, method, codec::encode(&create_effects()));
+        let mut request = create_call(CELL, method, codec::encode(effects));
+        cause.iter().for_each(|cause| request.set_cause(cause.clone().into()));
         let message_id = Some(MessageId::new(SenderId::from_name(method), 7));
         _ = cluster.execute_request(0, Request { message_id, ..request });
     }
@@ -52,8 +53,12 @@ fn commit_effects(delay_factor: u32) -> Value {
 
 #[test]
 fn matches_the_golden_value_entries() {
-    let value = commit_effects(1);
-    assert_eq!(value, commit_effects(7), "the sample depends on the timing of messages");
+    let value = commit_effects(1, &create_effects(), None);
+    assert_eq!(
+        value,
+        commit_effects(7, &create_effects(), None),
+        "the sample depends on the timing of messages"
+    );
     let mut golden = GoldenFile::default();
     for section in Section::ALL {
         assert!(section == Section::Logs || !value[section].is_empty(), "{section:?} is empty");
@@ -63,4 +68,23 @@ fn matches_the_golden_value_entries() {
     }
     golden.add_bytes("snapshot", &value.encode());
     golden.assert_unchanged("values");
+}
+
+/// Has the entries that a cause and the optional effects add or change.
+#[test]
+fn matches_the_golden_optional_entries() {
+    let cause = Cause { id: CauseId(*b"abcdefgh"), caller: Some("probe".into()), received_at: 5 };
+    let samples = [6.5, 0.1 + 0.2].map(|sample| history::SeriesChange::new("ph", Some(sample)));
+    let effects = Effects { series_changes: samples.into(), ..create_effects() };
+    let (plain, value) =
+        (commit_effects(1, &create_effects(), None), commit_effects(1, &effects, Some(cause)));
+    let mut golden = GoldenFile::default();
+    for section in Section::ALL.into_iter().filter(|&section| section != Section::Senders) {
+        for (key, entry) in value[section].iter() {
+            if plain[section].get(key) != Some(entry) {
+                golden.add_bytes(format!("{section:?} {key:02x?}"), entry);
+            }
+        }
+    }
+    golden.assert_unchanged("optional-values");
 }

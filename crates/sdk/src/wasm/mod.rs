@@ -17,6 +17,7 @@ mod imports {
         pub unsafe fn read_payload(output: u64) -> usize;
         pub unsafe fn read_name(output: u64) -> usize;
         pub unsafe fn read_local_time(output: u64) -> usize;
+        pub unsafe fn read_message(output: u64) -> usize;
         pub unsafe fn read_value(key: u64, offset: usize, output: u64) -> usize;
         pub unsafe fn list_keys(prefix: u64, output: u64) -> usize;
         pub safe fn put_value(key: u64, value: u64);
@@ -137,6 +138,12 @@ pub fn read_name() -> String {
 pub fn read_local_time() -> Vec<u8> {
     // SAFETY: `read_output` passes a buffer that it owns.
     let import = |output| unsafe { imports::read_local_time(output) };
+    read_output(INITIAL_OUTPUT_BYTES, usize::MAX, import).unwrap_or_default()
+}
+
+pub fn read_message() -> Vec<u8> {
+    // SAFETY: `read_output` passes a buffer that it owns.
+    let import = |output| unsafe { imports::read_message(output) };
     read_output(INITIAL_OUTPUT_BYTES, usize::MAX, import).unwrap_or_default()
 }
 

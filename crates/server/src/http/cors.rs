@@ -50,14 +50,19 @@ pub fn create_cors_layer(control: Arc<Control>, listed_origins: Vec<String>) -> 
     let is_allowed = move |origin: &HeaderValue, _: &_| {
         listed_origins.iter().any(|listed| origin == listed) || is_swarm_origin(&control, origin)
     };
-    let [version, host, duplicate, node_time] =
-        [headers::VERSION, headers::HOST, headers::DUPLICATE, headers::NODE_TIME_MS]
-            .map(HeaderName::from_static);
+    let [version, host, duplicate, cause_id, node_time] = [
+        headers::VERSION,
+        headers::HOST,
+        headers::DUPLICATE,
+        headers::CAUSE_ID,
+        headers::NODE_TIME_MS,
+    ]
+    .map(HeaderName::from_static);
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(is_allowed))
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE])
         .allow_headers(AllowHeaders::mirror_request())
-        .expose_headers([version, host, duplicate, node_time, RETRY_AFTER])
+        .expose_headers([version, host, duplicate, cause_id, node_time, RETRY_AFTER])
         .max_age(PREFLIGHT_LIFETIME)
 }
 

@@ -15,8 +15,8 @@ use cellswarm_api::{
 };
 use cellswarm_control::{Call, Resource, describe_error};
 use cellswarm_types::{
-    CellDescription, CellName, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId, Request,
-    Response, StatePage,
+    CauseId, CellDescription, CellName, ErrorCode, MAX_PAYLOAD_BYTES, Operation, ReplicaId,
+    Request, Response, StatePage,
 };
 use utoipa_axum::routes;
 
@@ -56,6 +56,7 @@ pub fn create_router() -> ApiRouter {
         ("Cell-Version" = u64, description = "The version that the call created or saw."),
         ("Cell-Host" = String, description = "The node that ran the handler."),
         ("Cell-Duplicate" = bool, description = "Present on the stored reply of an earlier attempt."),
+        ("Cell-Cause-Id" = String, description = "Present if the call is tracked: the cause ID that its effects inherit."),
     )))
 )]
 async fn call_cell(
@@ -69,17 +70,21 @@ async fn call_cell(
         LimitedBody::from_request(request, &state).await?;
     let call = Call { cell, method, payload, message_id };
     let request = state.control.build_call(&credential, call, deadline).await?;
+    let cause_id = request.get_cause_id();
     let response = state.call_slots.submit_call(state.control.node(), request, deadline).await?;
-    Ok(convert_reply(&state, response))
+    Ok(convert_reply(&state, response, cause_id))
 }
 
-fn convert_reply(state: &ServerState, reply: Response) -> HttpResponse {
+fn convert_reply(state: &ServerState, reply: Response, cause_id: Option<CauseId>) -> HttpResponse {
     let mut response = HttpResponse::new(Body::from(reply.body));
     let response_headers = response.headers_mut();
     response_headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response_headers.insert(headers::VERSION, reply.version.into());
     if let Some(host_name) = state.get_host_name(reply.host) {
         response_headers.insert(headers::HOST, host_name);
+    }
+    if let Some(id) = cause_id.and_then(|id| id.to_string().try_into().ok()) {
+        response_headers.insert(headers::CAUSE_ID, id);
     }
     if reply.is_duplicate {
         response_headers.insert(headers::DUPLICATE, HeaderValue::from_static("true"));

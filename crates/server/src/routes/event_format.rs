@@ -47,7 +47,8 @@ pub fn describe_event(event: &Event, lifetime: Option<Duration>) -> CurrentValue
             .map(|bytes| BASE64_STANDARD.encode(bytes)),
         is_fallback: event.is_fallback,
     };
-    CurrentValueInfo { name, token: event.token.to_string(), payload, expiry }
+    let cause_id = event.cause_id.map(|id| id.to_string());
+    CurrentValueInfo { name, token: event.token.to_string(), payload, cause_id, expiry }
 }
 
 impl StreamFormat {
@@ -57,7 +58,8 @@ impl StreamFormat {
         event: &Event,
         lifetime: Option<Duration>,
     ) -> String {
-        let CurrentValueInfo { name, token, payload, expiry } = describe_event(event, lifetime);
+        let CurrentValueInfo { name, token, payload, cause_id, expiry } =
+            describe_event(event, lifetime);
         let (token, time) = (Some(token), Some(format_event_time(event)));
         match self {
             Self::OneCell | Self::InitialValue => {
@@ -68,6 +70,7 @@ impl StreamFormat {
                         "expires_in_ms",
                         expiry.expires_in_ms.map(|lifetime_ms| lifetime_ms.to_string()),
                     ),
+                    ("cause_id", cause_id),
                     ("fallback", expiry.fallback),
                     ("fallback_base64", expiry.fallback_base64),
                     ("is_fallback", expiry.is_fallback.then(|| "true".to_owned())),
@@ -82,7 +85,10 @@ impl StreamFormat {
             }
             Self::ManyCells => {
                 let (cell, payload) = (cell.to_string(), Some(payload));
-                format_json_message(&name, &EventEnvelope { cell, token, time, payload, expiry })
+                format_json_message(
+                    &name,
+                    &EventEnvelope { cell, token, time, payload, cause_id, expiry },
+                )
             }
         }
     }

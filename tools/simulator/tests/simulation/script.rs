@@ -31,7 +31,7 @@ pub fn create_sensor_request(sequence: u64, method: &str, payload: &'static str)
         cell: get_scripted_cell(),
         message_id: Some(MessageId::new(SenderId::from_name("sensor"), sequence)),
         original_id: None,
-        expiry: None,
+        extension: None,
         operation: cellswarm_types::Operation::Call {
             method: method.into(),
             payload: payload.into(),

@@ -1,5 +1,5 @@
 //! The entries of [`Section::Timers`]: a [`Timer`], the call that it makes, and optionally its
-//! [`RetryCondition`].
+//! [`RetryCondition`] and its cause.
 
 use bytes::Bytes;
 use cellswarm_types::codec::{
@@ -23,12 +23,14 @@ pub(crate) struct TimerCall<'a> {
 
 pub(super) fn encode_timer(timer: &Timer, call: TimerCall) -> Bytes {
     let mut entry = encode(&(FORMAT_3_PREFIX, timer, call));
-    if timer.retry_condition != RetryCondition::default() {
+    let has_cause = timer.cause.is_some();
+    if has_cause || timer.retry_condition != RetryCondition::default() {
         encode_into(&timer.retry_condition, &mut entry);
     }
-    if timer.retry_condition.details != RetryDetails::default() {
+    if has_cause || timer.retry_condition.details != RetryDetails::default() {
         encode_into(&timer.retry_condition.details, &mut entry);
     }
+    timer.cause.iter().for_each(|cause| encode_into(cause, &mut entry));
     entry.into()
 }
 
@@ -39,7 +41,10 @@ pub(crate) fn decode_timer(entry: &[u8]) -> Result<(Timer, TimerCall<'_>), Decod
             timer.retry_condition = decode_next(&mut entry)?;
         }
         if !entry.is_empty() {
-            timer.retry_condition.details = decode(entry)?;
+            timer.retry_condition.details = decode_next(&mut entry)?;
+        }
+        if !entry.is_empty() {
+            timer.cause = Some(decode(entry)?);
         }
         return Ok((timer, call));
     }

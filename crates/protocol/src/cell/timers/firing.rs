@@ -12,8 +12,8 @@ use bytes::Bytes;
 use cellswarm_calendar::LocalTime;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, DeploymentNumber, Effects, ErrorCode, ErrorSource, Invocation, RunKind, RunOutcome,
-    Section, Version,
+    CellError, DeploymentNumber, Effects, ErrorCode, ErrorSource, Invocation, MessageContext,
+    MessageKind, RunKind, RunOutcome, Section, Version,
 };
 use serde_json::json;
 
@@ -74,9 +74,14 @@ impl Transaction<'_> {
         let name = name.to_owned();
         let (timer, call) = decode_stored_timer(self.value[Section::Timers].get(name.as_bytes())?);
         let (method, payload) = (call.method.to_owned(), Bytes::copy_from_slice(call.payload));
+        let kind = match timer.kind {
+            TimerKind::Callback(_) => MessageKind::Callback,
+            _ => MessageKind::Timer,
+        };
+        let message = MessageContext { kind, source: None, cause: timer.cause.clone() };
         let invocation = Invocation {
             is_committed_work: true,
-            ..self.create_invocation(&method, &payload, false, deployment)
+            ..self.create_invocation(&method, &payload, message, false, deployment)
         };
         let min_deployment = invocation.min_deployment;
         let order_check =

@@ -108,7 +108,7 @@ impl Transaction<'_> {
             let keeps_due_firing = !was_cancelled && previous_call.method == method;
             schedule.inherit_progress(*previous, &self.clock.calendar, keeps_due_firing);
         }
-        let mut timer = Timer::new(kind, self.new_version, retries_always);
+        let mut timer = self.create_timer(kind, retries_always);
         if let Some(condition) = condition.filter(|_| timer.is_one_shot() && !retries_always) {
             timer.retry_condition = condition.clone();
         }
@@ -119,7 +119,7 @@ impl Transaction<'_> {
     pub fn schedule_callback(&mut self, name: &str, method: String, payload: Bytes) {
         debug_assert!(name.as_bytes().starts_with(CALLBACK_PREFIX));
         let kind = TimerKind::Callback(Delay::new(&self.clock, 0));
-        let timer = Timer::new(kind, self.new_version, true);
+        let timer = self.create_timer(kind, true);
         self.store_timer(name, &timer, TimerCall { method: &method, payload: &payload });
     }
 
@@ -182,6 +182,10 @@ impl Transaction<'_> {
                 .with_message(format!("cell {} has no timer \"{name:.80}\"", self.name))
         })?;
         Ok(decode_stored_timer(entry).0)
+    }
+
+    fn create_timer(&self, kind: TimerKind, retries_always: bool) -> Timer {
+        Timer { cause: self.cause.clone(), ..Timer::new(kind, self.new_version, retries_always) }
     }
 
     fn store_timer(&mut self, name: &str, timer: &Timer, call: TimerCall) {

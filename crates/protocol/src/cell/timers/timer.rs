@@ -1,9 +1,11 @@
 //! One timer: when it is due, and what remains of it after a firing.
 
+use std::sync::Arc;
+
 use cellswarm_calendar::{CronSchedule, LocalTime};
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    ClockInstant, ClockReading, DeploymentNumber, TimerSchedule, UnixTime, Version,
+    Cause, ClockInstant, ClockReading, DeploymentNumber, TimerSchedule, UnixTime, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +136,9 @@ pub(crate) struct Timer {
     /// Stored after the timer's call, and only if it is not the default.
     #[serde(skip)]
     pub retry_condition: RetryCondition,
+    /// Stored last, if there is one.
+    #[serde(skip)]
+    pub cause: Option<Arc<Cause>>,
 }
 
 /// How long ago a timer was last due. The local time orders the times that one jump skipped.
@@ -169,7 +174,14 @@ impl TimerKind {
 
 impl Timer {
     pub fn new(kind: TimerKind, version: Version, retries_always: bool) -> Self {
-        Self { kind, version, retries_always, failure: None, retry_condition: Default::default() }
+        Self {
+            kind,
+            version,
+            retries_always,
+            failure: None,
+            retry_condition: Default::default(),
+            cause: None,
+        }
     }
 
     pub fn is_one_shot(&self) -> bool {

@@ -1,0 +1,43 @@
+# Causes
+
+## Problem
+
+Nobody could say why a dose had happened. A handler did not see its caller, an ID had to be passed by hand through four
+cells, and two readings that were queued 20 s apart got times in the same second. A token could also call a pump's `stop`.
+The main job's bytes and CPU time are at their limit, so a type that does not use this may pay nothing.
+
+## Who pays
+
+| Option | Cost for a type that does not use it | Verdict |
+| --- | --- | --- |
+| Every call carries a cause | 16 bytes and the token's name in each request, send and timer, and 8 in each event. Half of the bytes are random, so the patches of a bundle cannot shorten them. | No |
+| The host derives the ID from the message ID | Nothing in a request, but the same in sends, timers and events. No caller and no time of arrival. | No |
+| A swarm tracks all calls once one type reads the message | The same, in any swarm with a doser | No |
+| A type declares it | Nothing, but `cell.message` silently lacks its caller until the user finds the switch | Only as an override |
+| `deploy` finds the read; a tracked message stays tracked in any type | Nothing | Chosen |
+
+Wasm shows the read exactly, as an import. For a script, my first rule was any `.message`, which also matches every `error.message`
+and every `onError`. The rule is now narrower, and a read that it misses fails with advice instead of returning a null caller.
+
+## Absence takes no byte
+
+| Where | How |
+| --- | --- |
+| A request | The cause and the expiry share one optional box, where the expiry alone was. |
+| An event | Its last field was a boolean. It is now a tag with four values, two of which an ID follows. Stored events decode unchanged. |
+| A stored send or timer | An optional suffix of the entry |
+
+The golden bytes of requests, events and values did not change.
+
+## What is inherited
+
+The caller and the time of arrival are inherited with the ID. A doser gets its reading through the bed's send, and its derivative needs the time of the
+reading, not that of the send. `source` and `kind` tell the last step. An event has only the ID, because events are the most numerous.
+
+The engine returns the cause with a run's outcome. So a chain can start inside a run, when a handler reads the message of an
+untracked send, and the protocol needs no knowledge of which types track. A prepared run is used only for an equal message.
+
+## Private methods
+
+The engine checks them, with the deployment that runs, and the ingress also refuses calls, so that they create no cell.
+The error is `unknown_method`, not `forbidden`: no token helps, and MQTT already confirms that error against a fresh catalog before it drops a publish.
