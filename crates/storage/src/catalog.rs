@@ -26,6 +26,13 @@ pub(crate) struct CatalogFile {
     pub header_blocks: Vec<Extent>,
 }
 
+impl CatalogFile {
+    /// Returns the length of its entries.
+    pub fn get_length(&self) -> u64 {
+        self.file.descriptor.footer_offset.into()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Catalog {
     pub files: BTreeMap<FileNumber, CatalogFile>,
@@ -69,8 +76,11 @@ impl Catalog {
                 }
             };
             self.next_partition_number = self.next_partition_number.max(id.serial_number() + 1);
-            if let (FileKind::Checkpoint, Some(partition)) = (kind, self.partitions.get_mut(&id)) {
+            let Some(partition) = self.partitions.get_mut(&id) else { continue };
+            if kind == FileKind::Checkpoint {
                 partition.oldest_checkpoint.get_or_insert(number);
+            } else if partition.fold_files.last() != Some(&number) {
+                partition.fold_files.push(number);
             }
         }
         if !is_mutation_active("forget_damaged_values") {

@@ -70,9 +70,10 @@ impl PartialState {
 }
 
 impl CellState {
-    pub fn from_operations(operations: &[u8], report_progress: &mut dyn FnMut()) -> Self {
+    /// `operations` is a sequence of parts, each with whole operations.
+    pub fn from_operations(operations: &[&[u8]], report_progress: &mut dyn FnMut()) -> Self {
         let mut state = PartialState::Absent;
-        for (index, operation) in decode_operations(operations).enumerate() {
+        for (index, operation) in decode_parts(operations).enumerate() {
             state.apply_operation(operation);
             if index % PROGRESS_OPERATION_COUNT == 0 {
                 report_progress();
@@ -110,11 +111,15 @@ impl CellState {
     }
 }
 
+fn decode_parts<'a>(parts: &[&'a [u8]]) -> impl Iterator<Item = Operation<'a>> {
+    parts.iter().flat_map(|part| decode_operations(part))
+}
+
 /// Finds the last value that passes its checksum, and the reason why the next one does not.
-fn examine_damage(operations: &[u8], report_progress: &mut dyn FnMut()) -> CellState {
+fn examine_damage(operations: &[&[u8]], report_progress: &mut dyn FnMut()) -> CellState {
     let (mut state, mut last_valid) = (PartialState::Absent, Box::<LastValidValue>::default());
     let (mut name, mut cause) = (None, DamageCause::LostOperations);
-    for operation in decode_operations(operations) {
+    for operation in decode_parts(operations) {
         match &operation {
             Operation::Replace { header, .. } => name = Some(header.name.clone()),
             Operation::Damaged { id, value } => {

@@ -2,7 +2,7 @@
 //!
 //! - A *base* is the operation that holds one cell's whole value.
 //! - A *chunk* holds later operations of a partition's cells: `cell ID, length, operations` for
-//!   each, in ascending order.
+//!   each, in ascending order. A cell may continue in the next chunk.
 //! - A *header block* holds `cell ID, operation` in that order, without values or deltas.
 
 use std::sync::Arc;

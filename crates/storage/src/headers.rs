@@ -36,16 +36,20 @@ impl HeaderBlock {
     }
 
     /// Adds the shortest operations that change the header as `base`, if any, and `updates` do.
-    pub fn add_changes(&mut self, cell: CellId, base: &[u8], updates: &[u8]) {
+    pub fn add_changes<'a>(
+        &mut self,
+        cell: CellId,
+        base: &'a [u8],
+        updates: impl Iterator<Item = &'a [u8]>,
+    ) {
+        let updates = updates.flat_map(decode_operations);
         if starts_with_base(base) {
             let (mut stored, operations) = (None, decode_operations(base));
-            operations
-                .chain(decode_operations(updates))
-                .for_each(|operation| operation.apply_to_header(&mut stored));
+            operations.chain(updates).for_each(|operation| operation.apply_to_header(&mut stored));
             return self.add_cell(cell, stored.expect("a base creates a header"));
         }
         let mut pending: Option<RecordUpdate> = None;
-        for operation in decode_operations(updates) {
+        for operation in updates {
             let Operation::Update { mut update, .. } = operation else { continue };
             match (pending.take(), &mut update) {
                 (
@@ -168,9 +172,11 @@ impl StoredCells {
             }
             if logged_cells.pop_if(|logged| *logged == cell).is_some() {
                 for memtable in memtables {
-                    let mut updates = Vec::new();
-                    let base = memtable.collect_operations(cell, &mut updates);
-                    let operations = decode_operations(base).chain(decode_operations(&updates));
+                    let (base, updates) = memtable.find_operations(cell);
+                    let operations = [base]
+                        .into_iter()
+                        .chain(memtable.list_updates(&updates))
+                        .flat_map(decode_operations);
                     operations.for_each(|operation| operation.apply_to_header(&mut stored));
                 }
             }

@@ -2,10 +2,21 @@
 
 use cellswarm_types::CellId;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::operation::{decode_bytes, encode_bytes, starts_with_base};
 
 const NO_OFFSET: u32 = u32::MAX;
+const ENCODED: &str = "add_operation encoded this entry";
+
+/// The operations of one cell that follow its base.
+#[derive(Default)]
+pub(crate) struct UpdateCursor {
+    /// Newest first.
+    offsets: SmallVec<[u32; 16]>,
+    /// The length of those operations.
+    pub byte_count: usize,
+}
 
 #[derive(Default)]
 pub(crate) struct Memtable {
@@ -35,22 +46,44 @@ impl Memtable {
         cells
     }
 
-    /// Returns the operations of `cell`, newest first. Only the last one can be a base.
-    pub fn list_operations(&self, cell: CellId) -> impl Iterator<Item = &[u8]> {
-        let mut offset = self.last_offsets.get(&cell).copied().unwrap_or(NO_OFFSET);
-        std::iter::from_fn(move || {
-            let (previous, mut input) = self.entries.get(offset as usize..)?.split_first_chunk()?;
-            offset = u32::from_le_bytes(*previous);
-            Some(decode_bytes(&mut input).expect("add_operation encoded this entry"))
-        })
+    /// Returns the base of `cell`, which may be empty, and its later operations.
+    pub fn find_operations(&self, cell: CellId) -> (&[u8], UpdateCursor) {
+        let (mut cursor, mut next_offset) =
+            (UpdateCursor::default(), self.last_offsets.get(&cell).copied());
+        while let Some(offset) = next_offset {
+            let (previous, operation) = self.read_entry(offset);
+            if starts_with_base(operation) {
+                return (operation, cursor);
+            }
+            cursor.offsets.push(offset);
+            cursor.byte_count += operation.len();
+            next_offset = previous;
+        }
+        (&[], cursor)
     }
 
-    /// Returns the base of `cell`, which may be empty, and appends its later operations to `updates`.
-    pub fn collect_operations(&self, cell: CellId, updates: &mut Vec<u8>) -> &[u8] {
-        let mut operations: smallvec::SmallVec<[_; 16]> = self.list_operations(cell).collect();
-        let base = operations.last().copied().filter(|oldest| starts_with_base(oldest));
-        operations.truncate(operations.len() - usize::from(base.is_some()));
-        operations.iter().rev().for_each(|operation| updates.extend_from_slice(operation));
-        base.unwrap_or_default()
+    /// Returns the operations that `cursor` has not passed, oldest first.
+    pub fn list_updates(&self, cursor: &UpdateCursor) -> impl DoubleEndedIterator<Item = &[u8]> {
+        cursor.offsets.iter().rev().map(|&offset| self.read_entry(offset).1)
+    }
+
+    /// Moves operations from `cursor` to `output`, until that has `max_bytes` or more.
+    pub fn take_updates(&self, cursor: &mut UpdateCursor, output: &mut Vec<u8>, max_bytes: usize) {
+        output.reserve(cursor.byte_count.min(max_bytes));
+        while output.len() < max_bytes
+            && let Some(offset) = cursor.offsets.pop()
+        {
+            let (_, operation) = self.read_entry(offset);
+            output.extend_from_slice(operation);
+            cursor.byte_count -= operation.len();
+        }
+    }
+
+    /// Returns the offset of the cell's previous operation, and the operation at `offset`.
+    fn read_entry(&self, offset: u32) -> (Option<u32>, &[u8]) {
+        let (previous, mut input) =
+            self.entries[offset as usize..].split_first_chunk().expect(ENCODED);
+        let previous = Some(u32::from_le_bytes(*previous)).filter(|&offset| offset != NO_OFFSET);
+        (previous, decode_bytes(&mut input).expect(ENCODED))
     }
 }

@@ -38,6 +38,9 @@ pub struct StoreOptions {
     pub partition_bytes: u64,
     /// A partition is folded before it spans more checkpoints, which bounds the reads of a load.
     pub max_checkpoint_count: usize,
+    /// Small partitions merge, each by its own fold. A partition with bases in more files of folds is
+    /// folded again, which bounds the number of files.
+    pub max_fold_file_count: usize,
     /// The number of files with header blocks above which they are merged.
     pub max_header_file_count: usize,
 }
@@ -55,6 +58,7 @@ impl StoreOptions {
             step_bytes: 256 << 10,
             partition_bytes: 1280 << 10,
             max_checkpoint_count: 160,
+            max_fold_file_count: 8,
             max_header_file_count: 8,
         }
     }
@@ -90,6 +94,7 @@ impl StoreOptions {
             step_bytes: 512,
             partition_bytes: 1024,
             max_checkpoint_count: 6,
+            max_fold_file_count: 1,
             max_header_file_count: 2,
             ..Self::new(seed)
         }

@@ -37,6 +37,8 @@ pub(crate) struct Partition {
     pub chunks: Vec<Extent>,
     /// The oldest checkpoint file that holds one of its bases or chunks.
     pub oldest_checkpoint: Option<FileNumber>,
+    /// The files of folds that have added bases to it, oldest first.
+    pub fold_files: Vec<FileNumber>,
 }
 
 impl Partition {

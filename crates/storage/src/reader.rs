@@ -1,6 +1,7 @@
 //! Loads values. The cells of a partition are loaded together after a takeover or a start, so the
 //! reader keeps the chunks of the partitions that it has used lately.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -43,12 +44,12 @@ impl Chain {
         let state = shared.lock_state();
         let (mut logged_operations, mut has_base) = (Vec::new(), false);
         for memtable in state.closed_memtable.as_deref().into_iter().chain([active_memtable]) {
-            let mut updates = Vec::new();
-            let base = memtable.collect_operations(cell, &mut updates);
+            let (base, mut updates) = memtable.find_operations(cell);
             if !base.is_empty() {
                 (logged_operations, has_base) = (base.to_vec(), true);
             }
-            logged_operations.extend(updates);
+            logged_operations.reserve_exact(updates.byte_count);
+            memtable.take_updates(&mut updates, &mut logged_operations, usize::MAX);
         }
         let catalog = &state.catalog;
         let stored = catalog.index.get(cell).filter(|_| !has_base).map(|entry| {
@@ -115,21 +116,31 @@ impl Reader {
         report_progress: &mut dyn FnMut(),
     ) -> StorageResult<CellState> {
         let Some(stored) = &chain.stored else {
-            return Ok(shared.compute_state(&chain.logged_operations, report_progress));
+            return Ok(shared.compute_state(&[&chain.logged_operations], report_progress));
         };
         let (file, extent) = &stored.base;
         self.read_bases_ahead(shared, stored);
-        let mut operations = file.read_entry(*extent)?.unwrap_or_else(encode_gap);
-        let base_bytes = operations.len();
+        let stored_base = file.read_entry(*extent)?.unwrap_or_else(encode_gap);
+        let (mut base, mut updates) = (Cow::from(&stored_base), Vec::new());
         if !stored.chunks.is_empty() {
-            self.read_chunks(shared, chain.cell, stored, &mut operations, report_progress)?;
+            self.read_chunks(shared, chain.cell, stored, &mut |operations| {
+                updates.extend_from_slice(operations);
+                if updates.len() > base.len().max(shared.options.step_bytes as usize) {
+                    base = shared.apply_updates(&base, &updates, report_progress).into();
+                    updates.clear();
+                }
+                report_progress();
+            })?;
         }
-        operations.extend_from_slice(&chain.logged_operations);
-        let mut state = shared.compute_state(&operations, report_progress);
+        let is_unchanged = matches!(base, Cow::Borrowed(_))
+            && updates.is_empty()
+            && chain.logged_operations.is_empty();
+        let mut state =
+            shared.compute_state(&[&base, &updates, &chain.logged_operations], report_progress);
         if let CellState::Intact(header, value) = &mut state
-            && let Some((base, encoded)) = locate_pages(*extent, &operations[..base_bytes])
+            && let Some((base, encoded)) = locate_pages(*extent, &stored_base)
         {
-            let base_value = match operations.len() == base_bytes {
+            let base_value = match is_unchanged {
                 true => value.clone(),
                 false => Value::decode(encoded).expect("compute_state has decoded the base"),
             };
@@ -168,8 +179,7 @@ impl Reader {
         shared: &Shared,
         cell: CellId,
         stored: &StoredParts,
-        operations: &mut Vec<u8>,
-        report_progress: &mut dyn FnMut(),
+        add_operations: &mut dyn FnMut(&[u8]),
     ) -> StorageResult<()> {
         self.load_count += 1;
         let cached = self.partitions.entry(stored.partition).or_default();
@@ -179,7 +189,7 @@ impl Reader {
         let mut has_missed = false;
         for (file, extent) in &stored.chunks {
             if let Some(chunk) = self.partitions[&stored.partition].chunks.get(extent) {
-                operations.extend_from_slice(chunk.find_operations(cell));
+                add_operations(chunk.find_operations(cell));
                 continue;
             }
             if !std::mem::replace(&mut has_missed, true) {
@@ -187,13 +197,12 @@ impl Reader {
             }
             match file.read_entry(*extent)?.map(IndexedChunk::new) {
                 Some(chunk) => {
-                    operations.extend_from_slice(chunk.find_operations(cell));
+                    add_operations(chunk.find_operations(cell));
                     self.insert_chunk(shared, stored.partition, *extent, chunk);
                 }
                 None if is_mutation_active("ignore_lost_chunk") => {}
-                None => operations.extend(encode_gap()),
+                None => add_operations(&encode_gap()),
             }
-            report_progress();
         }
         Ok(())
     }

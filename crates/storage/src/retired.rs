@@ -82,7 +82,7 @@ impl RetiredStore {
             Records::Legacy(store) => store.read_operations(cell)?,
             Records::Current(records) => records.read_operations(cell)?,
         };
-        Ok(CellState::from_operations(&operations, &mut || {}).into_record())
+        Ok(CellState::from_operations(&[&operations], &mut || {}).into_record())
     }
 }
 

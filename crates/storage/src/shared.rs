@@ -89,12 +89,28 @@ impl Shared {
     }
 
     /// Performs [`CellState::from_operations`], and counts a divergence.
-    pub fn compute_state(&self, operations: &[u8], report_progress: &mut dyn FnMut()) -> CellState {
+    pub fn compute_state(
+        &self,
+        operations: &[&[u8]],
+        report_progress: &mut dyn FnMut(),
+    ) -> CellState {
         let state = CellState::from_operations(operations, report_progress);
         if let CellState::Damaged(_, DamageCause::Divergence) = state {
             self.directory.lock_statistics().divergence_count += 1;
         }
         state
+    }
+
+    /// Returns the base that results from `base` and `updates`. The deltas of a hot cell add up to
+    /// megabytes, so whatever collects them calls this to bound its memory.
+    pub fn apply_updates(
+        &self,
+        base: &[u8],
+        updates: &[u8],
+        report_progress: &mut dyn FnMut(),
+    ) -> Vec<u8> {
+        let state = self.compute_state(&[base, updates], report_progress);
+        state.encode_base().expect("no tombstone precedes updates that are applied")
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, SharedState> {

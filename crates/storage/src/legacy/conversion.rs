@@ -110,7 +110,7 @@ fn add_cell(memtable: &mut Memtable, cell: CellId, operations: &[u8]) {
     let mut stored: Option<StoredCell> = None;
     decode_operations(operations).for_each(|operation| operation.apply_to_header(&mut stored));
     let header_operation = Operation::from_stored_cell(stored.expect("a cell starts with a base"));
-    match CellState::from_operations(operations, &mut || {}) {
+    match CellState::from_operations(&[operations], &mut || {}) {
         CellState::Intact(header, value) => {
             add_operation(Operation::Replace { header, value: &value.encode() })
         }

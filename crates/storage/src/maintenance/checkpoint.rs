@@ -10,7 +10,7 @@ use crate::StorageResult;
 use crate::catalog::Catalog;
 use crate::data_file::{EntryKind, FileNumber};
 use crate::headers::HeaderBlock;
-use crate::memtable::Memtable;
+use crate::memtable::{Memtable, UpdateCursor};
 use crate::operation::{Operation, decode_operations, encode_bytes, encode_cell};
 use crate::partition::PartitionId;
 
@@ -22,6 +22,8 @@ pub(crate) struct Checkpoint {
     updated_cells: Vec<(PartitionId, CellId)>,
     /// The number of `updated_cells` that are written.
     written_count: usize,
+    /// The operations of the next of `updated_cells`, if the last chunk had only a part of them.
+    unwritten_updates: Option<UpdateCursor>,
     removed_cells: Vec<CellId>,
     /// The `updated_cells` whose last operation leaves them deleted.
     deleted_cells: Vec<CellId>,
@@ -35,6 +37,7 @@ impl Checkpoint {
             memtable,
             updated_cells: Vec::new(),
             written_count: 0,
+            unwritten_updates: None,
             removed_cells: Vec::new(),
             deleted_cells: Vec::new(),
             header_blocks: Vec::new(),
@@ -61,48 +64,64 @@ impl Checkpoint {
     }
 
     fn collect_cell(&mut self, context: &mut JobContext, cell: CellId) -> StorageResult<u64> {
-        let mut updates = Vec::with_capacity(512);
-        let base = self.memtable.collect_operations(cell, &mut updates);
+        let (base, mut updates) = self.memtable.find_operations(cell);
+        let update_bytes = updates.byte_count;
         let block_bytes = context.shared.options.get_header_block_bytes();
         if self.header_blocks.last().is_none_or(|block| block.bytes.len() >= block_bytes) {
             self.header_blocks.push(HeaderBlock::default());
         }
-        self.header_blocks.last_mut().expect("a block exists").add_changes(cell, base, &updates);
+        self.header_blocks.last_mut().expect("a block exists").add_changes(
+            cell,
+            base,
+            self.memtable.list_updates(&updates),
+        );
         let partition = if base.is_empty() {
             context.shared.lock_state().catalog.index.get(cell).map(|entry| entry.partition)
         } else if let Ok(Operation::Tombstone(_)) = Operation::decode(&mut &base[..]) {
             self.removed_cells.push(cell);
             None
-        } else if updates.len() >= base.len() {
+        } else if update_bytes >= base.len() {
             // A new cell's state arrives as a delta, and its partition must be chosen by that size.
-            let operations = [base, &updates].concat();
-            let state = context.shared.compute_state(&operations, context.report_progress);
-            let base = state.encode_base().expect("the operations start with a value");
-            context.output.write_base(context.allocator, cell, &base)?;
-            return Ok(operations.len() as u64);
+            let (mut new_base, mut part) = (base.to_vec(), Vec::new());
+            while updates.byte_count > 0 {
+                let part_bytes = new_base.len().max(context.shared.options.step_bytes as usize);
+                self.memtable.take_updates(&mut updates, &mut part, part_bytes);
+                new_base = context.shared.apply_updates(&new_base, &part, context.report_progress);
+                part.clear();
+            }
+            context.output.write_base(context.allocator, cell, &new_base)?;
+            return Ok((base.len() + update_bytes) as u64);
         } else {
             Some(context.output.write_base(context.allocator, cell, base)?)
         };
-        if let Some(id) = partition.filter(|_| !updates.is_empty()) {
+        if let Some(id) = partition.filter(|_| update_bytes > 0) {
             self.updated_cells.push((id, cell));
-            let last = self.memtable.list_operations(cell).take(1).flat_map(decode_operations);
+            let last =
+                self.memtable.list_updates(&updates).rev().take(1).flat_map(decode_operations);
             self.deleted_cells.extend(last.filter(Operation::is_deletion).map(|_| cell));
         }
-        Ok((base.len() + updates.len() / 4) as u64)
+        Ok((base.len() + update_bytes / 4) as u64)
     }
 
     fn write_chunk(&mut self, context: &mut JobContext) -> StorageResult<u64> {
         let (partition, _) = self.updated_cells[self.written_count];
         let (mut chunk, mut updates) = (Vec::new(), Vec::new());
+        let step_bytes = context.shared.options.step_bytes as usize;
         while let Some(&(other, cell)) = self.updated_cells.get(self.written_count)
             && other == partition
-            && (chunk.len() as u64) < context.shared.options.step_bytes
+            && chunk.len() < step_bytes
         {
+            let cursor =
+                self.unwritten_updates.get_or_insert_with(|| self.memtable.find_operations(cell).1);
             updates.clear();
-            self.memtable.collect_operations(cell, &mut updates);
+            // A cell with further operations thus ends the chunk.
+            self.memtable.take_updates(cursor, &mut updates, step_bytes - chunk.len());
             encode_cell(cell, &mut chunk);
             encode_bytes(&updates, &mut chunk);
-            self.written_count += 1;
+            if cursor.byte_count == 0 {
+                self.unwritten_updates = None;
+                self.written_count += 1;
+            }
         }
         context.output.writer.keeps_cache = false;
         context.output.writer.append_entry(EntryKind::Chunk(partition), &chunk)?;

@@ -10,7 +10,6 @@ use crate::StorageResult;
 use crate::catalog::Catalog;
 use crate::cell_index::IndexEntry;
 use crate::data_file::{Extent, FileNumber, StoredFile, list_chunk_cells};
-use crate::operation::{decode_bytes, decode_cell, encode_bytes, encode_cell};
 use crate::partition::PartitionId;
 use crate::reader::encode_gap;
 use crate::shared::Shared;
@@ -18,12 +17,22 @@ use crate::shared::Shared;
 /// Reading a gap of this length from a card takes about as long as another request.
 const MAX_READ_GAP_BYTES: u32 = 16 << 10;
 
-struct LoadedChunk {
-    extent: Extent,
-    /// The part of the payload that concerns the current pass, or `None` if it is damaged.
-    payload: Option<Vec<u8>>,
-    /// The start of the first cell that is not folded yet.
-    offset: usize,
+/// A cell of the current pass.
+#[derive(Default)]
+struct PassCell {
+    /// Replaces the stored base once `updates` had to be applied to save memory.
+    base: Option<Vec<u8>>,
+    updates: Vec<u8>,
+}
+
+impl PassCell {
+    fn append_updates(&mut self, operations: &[u8]) {
+        // Doubling would waste a quarter of the fold's memory.
+        if self.updates.capacity() - self.updates.len() < operations.len() {
+            self.updates.reserve_exact(operations.len() + self.updates.len() / 4);
+        }
+        self.updates.extend_from_slice(operations);
+    }
 }
 
 pub(crate) struct Fold {
@@ -33,9 +42,10 @@ pub(crate) struct Fold {
     cells: VecDeque<IndexEntry>,
     /// If the chunks exceed the memory of a fold, it reads them once for each this many cells.
     cells_per_pass: usize,
-    /// The number of `cells` that belong to the current pass.
-    pass_cell_count: usize,
-    loaded_chunks: Vec<LoadedChunk>,
+    /// One for each of the first `cells`.
+    pass_cells: VecDeque<PassCell>,
+    /// The number of `chunks` that the current pass has read.
+    read_chunk_count: usize,
     /// The payloads of the first bases of `cells`, with a gap for each damaged one.
     loaded_bases: VecDeque<Vec<u8>>,
 }
@@ -54,8 +64,8 @@ impl Fold {
             chunks: partition.chunks.clone(),
             cells_per_pass: cells.len().div_ceil(pass_count as usize),
             cells,
-            pass_cell_count: 0,
-            loaded_chunks: Vec::new(),
+            pass_cells: VecDeque::new(),
+            read_chunk_count: 0,
             loaded_bases: VecDeque::new(),
         }
     }
@@ -66,12 +76,14 @@ impl Fold {
         if self.cells.is_empty() {
             return Ok(None);
         }
-        if self.pass_cell_count == 0 {
-            self.pass_cell_count = self.cells_per_pass.min(self.cells.len());
-            self.loaded_chunks.clear();
+        if self.pass_cells.is_empty() {
+            self.pass_cells
+                .resize_with(self.cells_per_pass.min(self.cells.len()), PassCell::default);
+            self.read_chunk_count = 0;
         }
-        let byte_count = if let Some(&extent) = self.chunks.get(self.loaded_chunks.len()) {
-            self.read_chunk(extent)?
+        let byte_count = if let Some(&extent) = self.chunks.get(self.read_chunk_count) {
+            self.read_chunk(extent)?;
+            u64::from(extent.length) + self.limit_pass_memory(context)?
         } else if self.loaded_bases.is_empty() {
             self.read_bases(context.shared.options.step_bytes)?
         } else {
@@ -80,22 +92,49 @@ impl Fold {
         Ok(Some(byte_count))
     }
 
-    fn read_chunk(&mut self, extent: Extent) -> StorageResult<u64> {
-        let file = &self.files[&extent.file];
-        let pass_cells = self.cells[0].cell..=self.cells[self.pass_cell_count - 1].cell;
-        let payload = file.read_entry(extent)?.map(|chunk| {
-            let mut payload = Vec::with_capacity(chunk.len());
-            for (cell, operations) in list_chunk_cells(&chunk) {
-                if pass_cells.contains(&cell) {
-                    encode_cell(cell, &mut payload);
-                    encode_bytes(operations, &mut payload);
-                }
+    fn read_chunk(&mut self, extent: Extent) -> StorageResult<()> {
+        let chunk = self.files[&extent.file].read_entry(extent)?;
+        let mut chunk_cells = list_chunk_cells(chunk.as_deref().unwrap_or_default()).peekable();
+        let cells = std::iter::zip(&self.cells, &mut self.pass_cells);
+        for (entry, pass_cell) in cells.filter(|(entry, _)| entry.may_need_chunk(extent)) {
+            if chunk.is_none() && !is_mutation_active("ignore_lost_chunk") {
+                pass_cell.append_updates(&encode_gap());
             }
-            payload.shrink_to_fit();
-            payload
-        });
-        self.loaded_chunks.push(LoadedChunk { extent, payload, offset: 0 });
-        Ok(extent.length.into())
+            while let Some((cell, operations)) =
+                chunk_cells.next_if(|&(cell, _)| cell <= entry.cell)
+            {
+                pass_cell.append_updates(if cell == entry.cell { operations } else { &[] });
+            }
+        }
+        self.read_chunk_count += 1;
+        Ok(())
+    }
+
+    /// Passes have equal numbers of cells, so one with a hot cell has more than its share of the
+    /// chunks. This applies the longest updates until the rest are short and fit, and returns their length.
+    fn limit_pass_memory(&mut self, context: &mut JobContext) -> StorageResult<u64> {
+        let shared = context.shared;
+        let max_bytes = shared.reduce_memory_limit(shared.options.get_fold_bytes()) as usize;
+        let initial_bytes: usize = self.pass_cells.iter().map(|cell| cell.updates.len()).sum();
+        let mut byte_count = initial_bytes;
+        while let Some((entry, cell)) = std::iter::zip(&self.cells, &mut self.pass_cells)
+            .filter(|(entry, cell)| {
+                cell.updates.len() > cell.base.as_ref().map_or(entry.base.length as usize, Vec::len)
+            })
+            .max_by_key(|(_, cell)| cell.updates.len())
+            && (byte_count > max_bytes || cell.updates.len() as u64 > shared.options.step_bytes)
+        {
+            let PassCell { base, updates } = std::mem::take(cell);
+            let base = match base {
+                Some(base) => base,
+                None => {
+                    self.files[&entry.base.file].read_entry(entry.base)?.unwrap_or_else(encode_gap)
+                }
+            };
+            cell.base = Some(shared.apply_updates(&base, &updates, context.report_progress));
+            byte_count -= updates.len();
+        }
+        Ok((initial_bytes - byte_count) as u64)
     }
 
     /// Reads about `step_bytes` of the next bases. Neighbors in a file share a request.
@@ -129,32 +168,15 @@ impl Fold {
 
     fn fold_cell(&mut self, context: &mut JobContext) -> StorageResult<u64> {
         let entry = self.cells.pop_front().expect("advance has checked for a cell");
-        let mut operations = self.loaded_bases.pop_front().expect("advance has read the base");
-        self.pass_cell_count -= 1;
-        let base_bytes = operations.len();
-        for chunk in
-            self.loaded_chunks.iter_mut().filter(|chunk| entry.may_need_chunk(chunk.extent))
-        {
-            let Some(payload) = &chunk.payload else {
-                if !is_mutation_active("ignore_lost_chunk") {
-                    operations.extend(encode_gap());
-                }
-                continue;
-            };
-            let mut input = &payload[chunk.offset..];
-            while let Some(cell) = decode_cell(&mut input).ok().filter(|&cell| cell <= entry.cell) {
-                let updates = decode_bytes(&mut input).expect("read_chunk encoded the payload");
-                operations.extend_from_slice(if cell == entry.cell { updates } else { &[] });
-                chunk.offset = payload.len() - input.len();
-            }
+        let stored_base = self.loaded_bases.pop_front().expect("advance has read the base");
+        let PassCell { base, updates } =
+            self.pass_cells.pop_front().expect("advance has started a pass");
+        let mut base = base.unwrap_or(stored_base);
+        let byte_count = (base.len() + updates.len()) as u64;
+        if !updates.is_empty() {
+            base = context.shared.apply_updates(&base, &updates, context.report_progress);
         }
-        let byte_count = operations.len() as u64;
-        if operations.len() > base_bytes {
-            let state = context.shared.compute_state(&operations, context.report_progress);
-            operations =
-                state.encode_base().expect("no data file has a tombstone among its values");
-        }
-        context.output.write_base(context.allocator, entry.cell, &operations)?;
+        context.output.write_base(context.allocator, entry.cell, &base)?;
         Ok(byte_count)
     }
 }

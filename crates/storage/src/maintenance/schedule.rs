@@ -8,7 +8,7 @@ use cellswarm_types::ReplicaId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::StoreOptions;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, CatalogFile};
 use crate::data_file::{FileKind, FileNumber};
 use crate::partition::{Partition, PartitionId};
 
@@ -24,18 +24,30 @@ pub(super) const OVERDUE_PRESSURE: f64 = 1.5;
 /// Data files may take this multiple of the bases' length, and [`SPARE_LOG_COUNT`] log files more.
 const MAX_SPACE_FACTOR: f64 = 3.5;
 const SPARE_LOG_COUNT: u64 = 6;
+/// One small partition keeps every checkpoint in which it has a chunk. So each is folded before the
+/// checkpoints that it spans have this multiple of all bases, and [`SPARE_LOG_COUNT`] log files, in
+/// other entries. The limit on all files would free no space until its last such fold.
+const MAX_SPANNED_SPACE_FACTOR: f64 = MAX_SPACE_FACTOR - 1.25;
 /// Any chunk may remove most of its values, which only a fold reveals. So a partition with chunks is
 /// folded once newer bases reach this fraction of all bases, and [`SPARE_LOG_COUNT`] log files more.
 const MAX_NEWER_BASE_FRACTION: f64 = 0.4;
 /// Bounds the number of open files of a large store.
 const MAX_FULL_PARTITION_COUNT: u64 = 256;
 
+/// A checkpoint file, with lengths that include those of all newer ones.
+#[derive(Clone, Copy, Default)]
+struct CheckpointSpan {
+    number: FileNumber,
+    live_base_bytes: u64,
+    other_bytes: u64,
+}
+
 pub(super) struct FoldSchedule<'a> {
     catalog: &'a Catalog,
     options: &'a StoreOptions,
     replica: ReplicaId,
-    /// The newest first, each with the live bases' length in it and in all newer ones.
-    checkpoint_files: Vec<(FileNumber, u64)>,
+    /// The newest first.
+    checkpoint_files: Vec<CheckpointSpan>,
     /// The length of all live bases.
     base_bytes: u64,
 }
@@ -45,18 +57,25 @@ impl<'a> FoldSchedule<'a> {
         let files = catalog.files.iter().rev();
         let checkpoint_files = files
             .filter(|(_, listed)| listed.file.descriptor.kind == FileKind::Checkpoint)
-            .scan(0, |total_bytes, (&number, listed)| {
-                *total_bytes += listed.live_base_bytes;
-                Some((number, *total_bytes))
+            .scan(CheckpointSpan::default(), |span, (&number, listed)| {
+                span.number = number;
+                span.live_base_bytes += listed.live_base_bytes;
+                span.other_bytes += listed.get_length() - listed.live_base_bytes;
+                Some(*span)
             })
             .collect();
         Self { catalog, options, replica, checkpoint_files, base_bytes: catalog.count_base_bytes() }
     }
 
     /// Returns the checkpoint files from `oldest` on.
-    fn list_checkpoints(&self, oldest: Option<FileNumber>) -> &[(FileNumber, u64)] {
-        let is_listed = |&(number, _): &_| oldest.is_some_and(|oldest| number >= oldest);
+    fn list_checkpoints(&self, oldest: Option<FileNumber>) -> &[CheckpointSpan] {
+        let is_listed = |span: &CheckpointSpan| oldest.is_some_and(|oldest| span.number >= oldest);
         &self.checkpoint_files[..self.checkpoint_files.partition_point(is_listed)]
+    }
+
+    /// Returns `factor` times the length of all bases, and [`SPARE_LOG_COUNT`] log files.
+    fn scale_bases(&self, factor: f64) -> f64 {
+        factor * self.base_bytes as f64 + (SPARE_LOG_COUNT * self.options.log_bytes) as f64
     }
 
     /// Returns the length of bases that a partition should have.
@@ -74,21 +93,24 @@ impl<'a> FoldSchedule<'a> {
         };
         let base_bytes = partition.base_bytes.max(self.options.partition_bytes / 4);
         let max_chunk_bytes = base_bytes as f64 * ratio * (0.6 + 0.8 * random_fraction);
-        let max_age =
-            self.options.max_checkpoint_count as f64 * age_fraction * (0.6 + 0.4 * random_fraction);
-        let age = self.list_checkpoints(partition.oldest_checkpoint).len();
+        let limit_fraction = 0.6 + 0.4 * random_fraction;
+        let max_age = self.options.max_checkpoint_count as f64 * age_fraction * limit_fraction;
+        let spanned_files = self.list_checkpoints(partition.oldest_checkpoint);
+        let space_pressure = spanned_files.last().map_or(0.0, |span| {
+            span.other_bytes as f64 / (self.scale_bases(MAX_SPANNED_SPACE_FACTOR) * limit_fraction)
+        });
         let first_newer_file = partition.chunks.first().map(|chunk| chunk.file + 1);
-        let newer_files = self.list_checkpoints(first_newer_file);
-        let max_newer_bytes = MAX_NEWER_BASE_FRACTION * self.base_bytes as f64
-            + (SPARE_LOG_COUNT * self.options.log_bytes) as f64;
-        let growth_pressure = newer_files.last().map_or(0.0, |&(_, newer_bytes)| {
-            newer_bytes as f64 / (max_newer_bytes * (0.6 + 0.4 * random_fraction))
+        let growth_pressure = self.list_checkpoints(first_newer_file).last().map_or(0.0, |span| {
+            span.live_base_bytes as f64
+                / (self.scale_bases(MAX_NEWER_BASE_FRACTION) * limit_fraction)
         });
         let deletion_pressure = 2.0 * partition.deleted_bytes as f64 / base_bytes as f64;
+        let is_scattered = partition.fold_files.len() > self.options.max_fold_file_count;
         (partition.count_chunk_bytes() as f64 / max_chunk_bytes)
-            .max(age as f64 / max_age)
+            .max(spanned_files.len() as f64 / max_age)
+            .max(u8::from(is_scattered).into())
             // A mass deletion or creation must not make every partition overdue.
-            .max(deletion_pressure.max(growth_pressure).min(1.0))
+            .max(deletion_pressure.max(growth_pressure).max(space_pressure).min(1.0))
     }
 
     /// Returns the partition whose fold is most urgent, with its pressure, if any is due.
@@ -108,12 +130,9 @@ impl<'a> FoldSchedule<'a> {
     fn select_partition_for_space(&self) -> Option<(PartitionId, f64)> {
         // A file with header blocks stays until the next header table, whatever is folded.
         let files = self.catalog.files.values().filter(|listed| listed.header_blocks.is_empty());
-        let get_length =
-            |listed: &crate::catalog::CatalogFile| u64::from(listed.file.descriptor.footer_offset);
-        let max_bytes = MAX_SPACE_FACTOR * self.base_bytes as f64
-            + (SPARE_LOG_COUNT * self.options.log_bytes) as f64;
-        let pressure = files.clone().map(get_length).sum::<u64>() as f64 / max_bytes;
-        let mut wasteful = files.filter(|listed| 2 * listed.live_base_bytes < get_length(listed));
+        let pressure = files.clone().map(CatalogFile::get_length).sum::<u64>() as f64
+            / self.scale_bases(MAX_SPACE_FACTOR);
+        let mut wasteful = files.filter(|listed| 2 * listed.live_base_bytes < listed.get_length());
         let number = wasteful.next().filter(|_| pressure >= 1.0)?.file.descriptor.number;
         let mut partitions = self.catalog.partitions.iter();
         let id = partitions

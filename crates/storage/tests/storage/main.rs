@@ -1,5 +1,6 @@
 //! Tests of the store against a reference model, on the in-memory and the real file system.
 
+mod bursts;
 mod conversion;
 mod corruption;
 mod crash;

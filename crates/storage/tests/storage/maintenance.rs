@@ -293,11 +293,12 @@ fn disk_use_stays_bounded_in_a_long_run_and_in_a_restart_loop() {
                 store.run_maintenance_step().unwrap();
             }
             assert!(disk.get_used_bytes() < 64 << 10, "{} bytes in use", disk.get_used_bytes());
-            // The identity, two logs and two manifests; the checkpoints and header files; and one fold
-            // for each partition, or three for one that small partitions have merged into.
+            // The identity, two logs and two manifests; the checkpoints and header files; and the folds
+            // of each partition.
             let options = StoreOptions::new_small(seed);
             let max_count = 5 + options.max_checkpoint_count + options.max_header_file_count;
-            let max_count = max_count + store.get_statistics().partition_count as usize + 2;
+            let partition_count = store.get_statistics().partition_count as usize;
+            let max_count = max_count + options.max_fold_file_count * partition_count;
             let names = disk.list_files().unwrap();
             assert!(names.len() <= max_count.min(32), "more than {max_count} files: {names:?}");
         }
