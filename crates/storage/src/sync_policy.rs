@@ -1,7 +1,7 @@
 //! Decides when to sync the log, trading latency against flash wear. Sans-IO.
 //!
 //! Each commit is padded to whole pages. A token bucket limits the sustained rate of that padding:
-//! while it has tokens, or once a page is full, a commit starts at once. `journal/flash-wear.md`
+//! while it has tokens, or once most of a page is full, a commit starts at once. `journal/flash-wear.md`
 //! compares the alternatives.
 
 use std::num::NonZeroU64;
@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use cellswarm_types::Timestamp;
 
-pub(crate) const FLASH_PAGE_BYTES: u64 = 4096;
+const FLASH_PAGE_BYTES: u64 = 4096;
+/// A commit of this length never waits. Records arrive in batches, so one that waited for a full page
+/// would always spill into a second.
+pub(crate) const IMMEDIATE_COMMIT_BYTES: u64 = FLASH_PAGE_BYTES / 8 * 5;
 const MICROSECONDS_PER_DAY: u128 = 86_400_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +49,7 @@ impl SyncPolicy {
 
     /// Returns how long a commit of `unsynced_bytes` must wait. Ask again after each append.
     pub fn get_sync_delay(&self, now: Timestamp, unsynced_bytes: u64) -> Duration {
-        if unsynced_bytes >= FLASH_PAGE_BYTES {
+        if unsynced_bytes >= IMMEDIATE_COMMIT_BYTES {
             return Duration::ZERO;
         }
         (self.refill_time - now).saturating_sub(self.get_refill_duration(self.budget.burst_bytes))
@@ -63,7 +66,13 @@ impl SyncPolicy {
     /// Charges the padding of a commit of `unsynced_bytes` that starts at `now`.
     pub fn handle_sync(&mut self, now: Timestamp, unsynced_bytes: u64) {
         let cost = self.get_refill_duration(FLASH_PAGE_BYTES.saturating_sub(unsynced_bytes));
-        self.refill_time = self.refill_time.max(now) + cost.min(WearBudget::MAX_DELAY);
+        // Commits that never wait must not run up a debt for later ones.
+        let max_time = now
+            + self
+                .get_refill_duration(self.budget.burst_bytes)
+                .saturating_add(WearBudget::MAX_DELAY);
+        self.refill_time =
+            max_time.min(self.refill_time.max(now) + cost.min(WearBudget::MAX_DELAY));
     }
 
     fn get_refill_duration(&self, byte_count: u64) -> Duration {

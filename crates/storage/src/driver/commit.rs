@@ -13,7 +13,7 @@ use super::load::Load;
 use super::{Command, Context, RETRY_INTERVAL, StorageEvent};
 use crate::log_writer::LogWriter;
 use crate::reader::read_pages;
-use crate::sync_policy::FLASH_PAGE_BYTES;
+use crate::sync_policy::IMMEDIATE_COMMIT_BYTES;
 use crate::{StorageError, SyncPolicy, WearBudget, lock_mutex};
 
 /// The log's backlog is checked between commits, and each record is copied into the commit and the
@@ -136,7 +136,7 @@ impl CommitLoop {
             self.yield_to_loads();
             self.commit_records();
         } else {
-            let free_bytes = (FLASH_PAGE_BYTES - unsynced_bytes) as usize;
+            let free_bytes = (IMMEDIATE_COMMIT_BYTES - unsynced_bytes) as usize;
             self.context.queue.wait_for_commands(free_bytes, delay);
         }
     }

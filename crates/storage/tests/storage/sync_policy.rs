@@ -34,11 +34,13 @@ fn allows_a_burst_then_paces_and_refills_only_to_the_capacity() {
 }
 
 #[test]
-fn full_page_never_waits_and_a_tiny_budget_has_a_bounded_delay() {
+fn mostly_full_page_never_waits_and_a_tiny_budget_has_a_bounded_delay() {
     let mut policy = create_policy(1, 0);
     assert_eq!(list_commit_times(&mut policy, Timestamp(0)), [0, 100, 200, 300, 400]);
-    assert_eq!(policy.get_sync_delay(Timestamp(400_000), 4095), WearBudget::MAX_DELAY);
-    assert_eq!(policy.get_sync_delay(Timestamp(400_000), 4096), Duration::ZERO);
+    assert_eq!(policy.get_sync_delay(Timestamp(400_000), 2559), WearBudget::MAX_DELAY);
+    assert_eq!(policy.get_sync_delay(Timestamp(400_000), 2560), Duration::ZERO);
+    (0..10).for_each(|_| policy.handle_sync(Timestamp(400_000), 2560));
+    assert_eq!(policy.get_sync_delay(Timestamp(400_000), 96), WearBudget::MAX_DELAY);
 }
 
 #[test]
