@@ -17,3 +17,8 @@ From `/proc/PID/pagemap` of a board in target C. `.text` has 29.2 MiB.
 
 With a breakpoint at every function, the nodes and script processes of a site executed 9,737 of 44,912 functions, with 8.3 MiB. The kernel maps 64 KiB around each fault,
 and nearly every block of a crate that the node uses has one of them. The command line's own crate has 6.8 MiB, and holds the node's futures between those of all commands.
+
+## Questions for several machines
+
+Written before the runs. The clock's writes need over 32 boards, and the shared machine is too busy for a comparison of CPU time.
+What do A and C write now, does a message cost the same, and is B's burst of folds gone?
