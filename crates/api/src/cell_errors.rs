@@ -54,7 +54,7 @@ pub struct FailingCell {
     pub errors: Vec<ErrorInfo>,
 }
 
-/// The failures of one cell that have the same source, method, target and code.
+/// The failures of one cell that have the same source, method, target, code and deployment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorInfo {
     /// `call`, `timer` or `send`.
@@ -69,4 +69,6 @@ pub struct ErrorInfo {
     /// In RFC 3339 format.
     pub first_time: String,
     pub last_time: String,
+    /// The latest deployment that the cell had run. Null for an error of release 0.5.0 or earlier.
+    pub deployment: Option<u32>,
 }

@@ -82,6 +82,24 @@ pub struct RestoreQuery {
     /// For a cell: the latest swarm time that any cell of the backup has observed.
     #[serde(default)]
     pub source_time: u64,
+    /// For a module: its [`RestoredRollout`] in JSON.
+    pub rollout: Option<String>,
+}
+
+/// What a backup stores of a deployment besides its number and its module.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredRollout {
+    /// For a canary: the number of the type's current deployment in the backup, and the selector.
+    pub canary: Option<(u32, cellswarm_types::CanarySelector)>,
+    pub equivalent_deployments: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ModuleQuery {
+    /// The number of the type's current deployment, which is the default, or of its canary.
+    pub deployment: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -44,6 +44,12 @@ pub const TYPE_DEPLOYMENTS: &str = "/v1/types/{type}/deployments";
 pub const TYPE_DRY_RUN: &str = "/v1/types/{type}/dry-run";
 /// `POST` with [`crate::RollbackRequest`] returns [`crate::DeploymentInfo`].
 pub const TYPE_ROLLBACK: &str = "/v1/types/{type}/rollback";
+/// `PUT` deploys a module to the cells of a [`crate::CanaryQuery`], and `DELETE` rolls it back.
+pub const TYPE_CANARY: &str = "/v1/types/{type}/canary";
+/// `POST` takes a [`crate::PromotionRequest`].
+pub const TYPE_PROMOTION: &str = "/v1/types/{type}/promote";
+/// `GET` returns a [`crate::TypeStatus`].
+pub const TYPE_STATUS: &str = "/v1/types/{type}/status";
 /// `GET` returns [`crate::SwarmStatus`].
 pub const STATUS: &str = "/v1/status";
 /// `POST` with [`crate::FailureScenario`] returns [`crate::CellCounts`].

@@ -24,8 +24,8 @@ pub struct BackupCell {
 pub struct CellReader<'a> {
     reader: BackupReader,
     patterns: &'a [CellPattern],
-    /// The deployment number and the module hash of each type.
-    types: BTreeMap<String, (DeploymentNumber, String)>,
+    /// The module hash of each type and deployment number.
+    types: BTreeMap<(String, DeploymentNumber), String>,
 }
 
 impl<'a> CellReader<'a> {
@@ -39,9 +39,13 @@ impl<'a> CellReader<'a> {
     }
 
     fn rewind(&mut self) -> Result<()> {
-        for record in self.reader.read_manifest()?.types {
+        let manifest = self.reader.read_manifest()?;
+        for (index, record) in manifest.types.iter().enumerate() {
             let hash = ModuleId::compute(&self.reader.read_record::<Bytes>()?).format_hash();
-            self.types.insert(record.type_name, (record.deployment, hash));
+            let equivalents = manifest.parse_rollout(index)?.equivalent_deployments;
+            for number in equivalents.into_iter().chain([record.deployment]) {
+                self.types.insert((record.type_name.clone(), number), hash.clone());
+            }
         }
         Ok(())
     }
@@ -80,8 +84,7 @@ impl<'a> CellReader<'a> {
 
     /// Returns the hash of the module that last wrote the state of `cell`, if the backup has it.
     pub fn find_module_hash(&self, cell: &BackupCell) -> Option<String> {
-        let (deployment, hash) = self.types.get(cell.name.type_name())?;
-        (*deployment == cell.contents.state_deployment).then(|| hash.clone())
+        self.types.get(&(cell.name.type_name().to_owned(), cell.contents.state_deployment)).cloned()
     }
 }
 

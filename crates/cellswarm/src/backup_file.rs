@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use cellswarm_api::RestoredRollout;
 use cellswarm_types::version::{ClusterVersion, get_max_cluster_version};
 use cellswarm_types::{CellName, DeploymentNumber, Version, codec};
 use ring::digest::{self, SHA256, SHA256_OUTPUT_LEN};
@@ -35,9 +36,10 @@ fn get_format_version(cluster_version: ClusterVersion) -> u32 {
     u32::from(cluster_version) - 1
 }
 
-/// The first record. A module for each type follows it.
+/// The first record. A module for each of `types` follows it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The current deployments, and then the canaries.
     pub types: Vec<TypeRecord>,
     /// The JSON text of each MQTT route, by name.
     pub routes: BTreeMap<String, String>,
@@ -55,6 +57,16 @@ pub struct Manifest {
     /// The zone of each floating address that has one. Empty before format 5.
     #[serde(deserialize_with = "codec::deserialize_appended_field")]
     pub address_zones: BTreeMap<Ipv4Addr, String>,
+    /// The JSON text of a [`RestoredRollout`] for each of `types`. Empty before format 5.
+    #[serde(deserialize_with = "codec::deserialize_appended_field")]
+    pub rollouts: Vec<String>,
+}
+
+impl Manifest {
+    pub fn parse_rollout(&self, index: usize) -> Result<RestoredRollout> {
+        let rollout = self.rollouts.get(index).map(|text| serde_json::from_str(text));
+        Ok(rollout.transpose()?.unwrap_or_default())
+    }
 }
 
 #[derive(Deserialize)]
@@ -265,6 +277,7 @@ mod golden {
         let manifest = Manifest {
             types: vec![TypeRecord { type_name: "kv".into(), deployment: 2 }],
             routes: [("route".into(), "{}".into())].into(),
+            rollouts: vec![serde_json::json!(RestoredRollout::default()).to_string()],
             time_zone: Some("UTC".into()),
             floating_addresses: vec![[192, 0, 2, 1].into()],
             ..Manifest::default()

@@ -11,7 +11,7 @@ use cellswarm_api::{
     FailingCellList, FailingCellQuery, History, HistoryQuery, MemberList, QueryPage, SeriesList,
     StateList, StateQuery, StateRestorationQuery, TypeList, headers,
 };
-use cellswarm_types::{CellName, ErrorCode, validate_identifier};
+use cellswarm_types::{CanarySelector, CellName, ErrorCode, validate_identifier};
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Builder;
@@ -68,6 +68,18 @@ impl Client {
         module: impl Into<Bytes>,
     ) -> Result<DeploymentInfo, ClientError> {
         let path = format_path(paths::TYPE, &[type_name]) + FORCE_QUERY;
+        self.send_bytes(Method::PUT, &path, module.into()).await
+    }
+
+    /// Deploys `module` to the cells of `selector`, and to those of the type's present canary.
+    pub async fn deploy_canary(
+        &self,
+        type_name: &str,
+        module: impl Into<Bytes>,
+        selector: &CanarySelector,
+        is_forced: bool,
+    ) -> Result<DeploymentInfo, ClientError> {
+        let path = format_canary_path(type_name, selector, is_forced);
         self.send_bytes(Method::PUT, &path, module.into()).await
     }
 
@@ -293,7 +305,16 @@ impl Client {
     }
 }
 
-fn append_query(path: &str, query: &impl Serialize) -> String {
+/// Returns the path and query of [`Client::deploy_canary`].
+pub fn format_canary_path(type_name: &str, selector: &CanarySelector, is_forced: bool) -> String {
+    let mut pairs =
+        vec![("percent", selector.percent.to_string()), ("force", is_forced.to_string())];
+    pairs.extend(selector.cells.iter().map(|pattern| ("cells", pattern.to_string())));
+    append_query(&format_path(paths::TYPE_CANARY, &[type_name]), &pairs)
+}
+
+/// `query` must be a struct of scalar fields, or a list of pairs.
+pub fn append_query(path: &str, query: &impl Serialize) -> String {
     let query = serde_urlencoded::to_string(query).expect("query types have only scalar fields");
     format!("{path}?{query}")
 }

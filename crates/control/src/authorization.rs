@@ -33,18 +33,33 @@ impl Catalog {
         self.types.get(type_name).ok_or_else(|| create_unknown_type_error(type_name))
     }
 
-    /// Returns the type's current deployment number, and whether `method` is read-only and tracks causes.
+    /// Returns the deployment that `cell` runs.
+    pub fn get_cell_deployment(&self, cell: &CellName) -> Result<&DeploymentInfo, CellError> {
+        let is_selected = |info: &&DeploymentInfo| {
+            info.canary.as_ref().is_some_and(|selector| selector.matches_cell(cell))
+        };
+        let canary = self.canaries.get(cell.type_name()).filter(is_selected);
+        canary.map_or_else(|| self.get_current_deployment(cell.type_name()), Ok)
+    }
+
+    /// Returns the number of the deployment that `cell` runs, and whether `method` is read-only and
+    /// tracks causes.
     pub fn resolve_method(
         &self,
-        type_name: &str,
+        cell: &CellName,
         method: &str,
     ) -> Result<(DeploymentNumber, bool, bool), CellError> {
         self.check_no_restore()?;
-        let DeploymentInfo { deployment, methods, .. } = self.get_current_deployment(type_name)?;
+        let DeploymentInfo { type_name, deployment, methods, .. } =
+            self.get_cell_deployment(cell)?;
         let found = methods.iter().find(|candidate| candidate.name == method).ok_or_else(|| {
             let names: Vec<_> = methods.iter().map(|method| method.name.as_str()).collect();
+            let scope = match self.canaries.contains_key(type_name) {
+                true => format!(" in deployment {deployment}, which cell {cell} runs"),
+                false => String::new(),
+            };
             ErrorCode::UnknownMethod.with_message(format!(
-                "type \"{type_name}\" has no method \"{method}\"; its methods are: {}",
+                "type \"{type_name}\" has no method \"{method}\"{scope}; its methods are: {}",
                 names.join(", ")
             ))
         })?;
@@ -118,7 +133,6 @@ impl Control {
         deadline: Deadline,
     ) -> Result<Request, CellError> {
         let Call { cell, method, payload, message_id } = call;
-        let type_name = cell.type_name();
         self.authorize(credential, Scope::Read, Resource::Method(&cell, &method))?;
         validate_identifier("method name", &method)?;
         if payload.len() > MAX_PAYLOAD_BYTES {
@@ -127,9 +141,8 @@ impl Control {
                 payload.len()
             )));
         }
-        let (min_deployment, is_read_only, tracks_causes) = self
-            .query_catalog(deadline, |catalog| catalog.resolve_method(type_name, &method))
-            .await?;
+        let (min_deployment, is_read_only, tracks_causes) =
+            self.query_catalog(deadline, |catalog| catalog.resolve_method(&cell, &method)).await?;
         if !is_read_only {
             credential.check_permission(Scope::Call, Resource::Swarm)?;
         }

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_api::{
-    CellListQuery, Finding, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState, RestoredType,
-    Severity, StartedBackup,
+    CellListQuery, DeploymentInfo, Finding, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState,
+    RestoredRollout, RestoredType, Severity, StartedBackup,
 };
 use cellswarm_types::{
     CellError, CellName, CellResult, DeploymentNumber, ErrorCode, ImportSettings, Operation,
@@ -28,6 +28,7 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::deployments::History;
 use crate::{Catalog, CatalogEntries, Control, Deadline};
 
 const RESTORE_KEY: &str = "restore";
@@ -143,15 +144,21 @@ impl Control {
         })
     }
 
-    /// Returns the module of the type's current deployment.
+    /// Returns the module of the type's current deployment, or of its canary if that has `number`.
     pub async fn export_module(
         &self,
         type_name: &str,
+        number: Option<DeploymentNumber>,
         deadline: Deadline,
     ) -> Result<Bytes, CellError> {
         let catalog = self.refresh_catalog(deadline).await?;
-        let load = self.load_module(catalog.get_current_deployment(type_name)?);
-        deadline.run("fetching the module", load).await?
+        catalog.get_current_deployment(type_name)?;
+        let mut deployments = catalog.list_type_deployments(type_name);
+        let found = deployments.find(|info| number.is_none_or(|number| number == info.deployment));
+        let deployment = found.ok_or_else(|| {
+            ErrorCode::Conflict.with_message("a type was deployed during the backup; run it again")
+        })?;
+        deadline.run("fetching the module", self.load_module(deployment)).await?
     }
 
     /// Starts a restore, or returns the state of an unreported one of the same file.
@@ -225,7 +232,7 @@ impl Control {
         &self,
         cell: CellName,
         value: Bytes,
-        RestoreQuery { source_deployment, catalog_revision, source_time }: RestoreQuery,
+        RestoreQuery { source_deployment, catalog_revision, source_time, .. }: RestoreQuery,
         deadline: Deadline,
     ) -> CellResult {
         let read_settings = |catalog: &Catalog| {
@@ -251,22 +258,30 @@ impl Control {
     }
 
     /// Deploys `module` under a number of at least `source_deployment`, and records that number for
-    /// [`Self::import_cell`], which must not take it from a stale catalog.
+    /// [`Self::import_cell`], which must not take it from a stale catalog. A canary follows the
+    /// current deployment of its type, and its number moves by as much.
     pub async fn import_type(
         &self,
         type_name: &str,
         module: Bytes,
         source_deployment: DeploymentNumber,
+        rollout: RestoredRollout,
         deadline: Deadline,
     ) -> Result<RestoredType, CellError> {
-        let deployed =
-            self.deploy_module(type_name, module, Some(source_deployment), true, deadline).await?;
-        let record_number = |entries: &mut CatalogEntries| {
-            entries.require_open_imports()?;
-            entries.insert(&format_type_key(type_name), &deployed.deployment);
-            Ok(())
+        let described = self.check_deployment(type_name, module.clone(), true, deadline).await?;
+        let (source_stable, canary) = rollout.canary.unzip();
+        let candidate = DeploymentInfo {
+            deployment: source_deployment,
+            deployed_at: self.format_time(),
+            canary,
+            equivalent_deployments: rollout.equivalent_deployments,
+            ..described
         };
-        self.update_catalog(deadline, record_number).await?;
+        let import = |entries: &mut CatalogEntries| {
+            entries.require_open_imports()?;
+            import_deployment(entries, candidate.clone(), source_stable)
+        };
+        self.commit_deployment(module, &import, deadline).await?;
         Ok(RestoredType { catalog_revision: self.get_catalog().revision })
     }
 
@@ -424,6 +439,33 @@ impl Control {
 
 fn format_type_key(type_name: &str) -> String {
     format!("{RESTORE_KEY}/{type_name}")
+}
+
+/// `source_stable` is present for a canary. Repeating it changes nothing.
+fn import_deployment(
+    entries: &mut CatalogEntries,
+    mut candidate: DeploymentInfo,
+    source_stable: Option<DeploymentNumber>,
+) -> Result<DeploymentInfo, CellError> {
+    let key = format_type_key(&candidate.type_name);
+    let history = History::read(entries, &candidate.type_name);
+    match (source_stable, entries.get::<DeploymentNumber>(&key)) {
+        (None, Some(deployment)) => return Ok(DeploymentInfo { deployment, ..candidate }),
+        (None, None) => {}
+        (Some(source), Some(stable)) if source < candidate.deployment => {
+            candidate.deployment = stable.saturating_add(candidate.deployment - source);
+        }
+        (Some(_), _) => {
+            return Err(ErrorCode::Conflict
+                .with_message("a canary must follow the current deployment of its type"));
+        }
+    }
+    let reusable = history.find_reusable(&candidate).cloned();
+    let deployed = reusable.unwrap_or_else(|| history.append_deployment(entries, candidate));
+    if source_stable.is_none() {
+        entries.insert(&key, &deployed.deployment);
+    }
+    Ok(deployed)
 }
 
 fn claim_restore(

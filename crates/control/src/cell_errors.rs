@@ -98,6 +98,7 @@ pub fn describe_error(record: ErrorRecord) -> ErrorInfo {
         count: record.count,
         first_time: format_unix_time(record.first_time),
         last_time: format_unix_time(record.last_time),
+        deployment: Some(record.deployment).filter(|&number| number > 0),
     }
 }
 

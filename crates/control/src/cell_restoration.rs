@@ -18,10 +18,11 @@ impl Control {
     ) -> Result<Operation, CellError> {
         let build_operation = |catalog: &crate::Catalog| {
             catalog.check_no_restore()?;
-            let current = catalog.get_current_deployment(cell.type_name())?;
+            let stable = catalog.get_current_deployment(cell.type_name())?;
+            let current = catalog.get_cell_deployment(cell)?;
             Ok(Operation::RestoreState(Box::new(StateRestoration {
                 state: state.clone(),
-                state_deployment: renumber_state_deployment(query, current),
+                state_deployment: renumber_state_deployment(query, stable, current),
                 state_version: query.state_version,
                 deployment: current.deployment,
                 is_forced: query.force,
@@ -31,14 +32,18 @@ impl Control {
     }
 }
 
-/// Returns the current number only for state that needs no migration.
+/// Returns the current number only for state that needs no migration. `current` is the cell's
+/// deployment, and `stable` the one to which a rollback of a canary would return it.
 fn renumber_state_deployment(
     query: &StateRestorationQuery,
+    stable: &DeploymentInfo,
     current: &DeploymentInfo,
 ) -> DeploymentNumber {
     match query.state_deployment {
         0 => current.deployment,
         _ if query.module_hash.as_ref() == Some(&current.module_hash) => current.deployment,
+        _ if query.module_hash.as_ref() == Some(&stable.module_hash) => stable.deployment,
+        number if stable.is_equivalent_to(number) => FOREIGN_DEPLOYMENT,
         number if number < current.deployment => number,
         _ => FOREIGN_DEPLOYMENT,
     }

@@ -45,7 +45,7 @@ pub use cell_errors::describe_error;
 pub use cellswarm_protocol::{BackupContents, get_observed_time};
 pub use credential::{Credential, Resource};
 pub use deadline::Deadline;
-pub use deployments::estimate_deployment_bytes;
+pub use deployments::{check_replacement, estimate_deployment_bytes};
 pub use key_file::{AuthoritySeed, KeyFile, derive_authority_seed, derive_init_token};
 pub use key_ring::load_stored_keys;
 pub use members::{check_remaining_count, create_unknown_member_error, describe_member};
@@ -101,6 +101,7 @@ impl Control {
         control.register_service(Self::handle_stop_check);
         control.register_service(Self::handle_deletion_survey);
         control.register_service(Self::handle_failure_query);
+        control.register_service(Self::handle_run_count_query);
         control.start_recovery_services();
         control.start_query_services();
         tokio::spawn(control.clone().finish_abandoned_restores());

@@ -56,6 +56,7 @@ pub enum ServiceId {
     QueryStoredCells = 44,
     QueryShardRevisions = 45,
     QueryFailures = 48,
+    QueryRunCounts = 49,
     SurveyDeletions = 52,
     ReadWallClock = 56,
     ConfirmCalendar = 57,

@@ -8,7 +8,7 @@
 use cellswarm_api::{CellListQuery, RemovedType, Route};
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifier};
 
-use crate::deployments::{format_deployment_key, read_history};
+use crate::deployments::{History, format_deployment_key};
 use crate::{CatalogEntries, Control, Deadline, ROUTE_PREFIX};
 
 fn format_removal_key(type_name: &str) -> String {
@@ -61,7 +61,7 @@ impl Control {
         let remove_history = |entries: &mut CatalogEntries| {
             entries.require_changeable_types()?;
             require_no_routes(entries, type_name)?;
-            let history = read_history(entries, type_name);
+            let history = History::read(entries, type_name).deployments;
             for deployment in &history {
                 entries.remove(&format_deployment_key(deployment));
                 entries.insert(&format_removal_key(type_name), &deployment.deployment);
@@ -72,7 +72,7 @@ impl Control {
         // A call may have created a cell before its node learned of the removal.
         if let Err(error) = self.require_no_cells(type_name, deadline).await {
             let restore_history = |entries: &mut CatalogEntries| {
-                if read_history(entries, type_name).is_empty()
+                if History::read(entries, type_name).deployments.is_empty()
                     && get_removed_deployment(entries, type_name) == last_deployment
                 {
                     for deployment in &history {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cellswarm_types::{
-    CellId, DeploymentNumber, Engine, Invocation, RunCost, RunOutcome, RunStatus,
+    CellId, CellName, DeploymentNumber, Engine, Invocation, RunCost, RunOutcome, RunStatus,
 };
 use rustc_hash::FxHashSet;
 
@@ -94,17 +94,17 @@ impl CellEngine {
 }
 
 impl Engine for CellEngine {
-    fn get_deployment(&self, type_name: &str) -> DeploymentNumber {
-        self.registry.get_deployment(type_name).unwrap_or(0)
+    fn get_deployment(&self, cell: &CellName) -> DeploymentNumber {
+        self.registry.select_number(cell)
     }
 
     fn get_catalog_revision(&self) -> u64 {
         self.registry.get_deployment_revision()
     }
 
-    fn get_run_cost(&self, type_name: &str) -> RunCost {
-        match self.registry.find_fast_deployment(type_name) {
-            Some(deployment) if deployment.get_script().is_some() => RunCost::Batchable,
+    fn get_run_cost(&self, cell: &CellName) -> RunCost {
+        match self.registry.find_fast_deployment(cell) {
+            Some((deployment, _)) if deployment.get_script().is_some() => RunCost::Batchable,
             Some(_) => RunCost::Low,
             None => RunCost::High,
         }
@@ -128,18 +128,15 @@ impl Engine for CellEngine {
         self.prepared_runs.outcome_count
     }
 
-    fn run_handler(&mut self, invocation: Invocation) -> RunStatus {
-        let type_name = invocation.cell.type_name();
-        let deployment = match self.registry.request_deployment(
-            type_name,
-            invocation.min_deployment,
-            invocation.min_catalog_revision,
-        ) {
+    fn run_handler(&mut self, mut invocation: Invocation) -> RunStatus {
+        let deployment = match self.registry.request_deployment(&invocation) {
             Ok(Some(deployment)) => deployment,
             Ok(None) => return RunStatus::NotReady,
             Err(error) => return RunStatus::Finished(create_failed_outcome(0, error)),
         };
+        deployment.adopt_state(&mut invocation);
         if let Some(mut outcome) = self.prepared_runs.take_outcome(&invocation, &deployment) {
+            deployment.counters.count_outcome(&outcome);
             divert_read_only_lines(&invocation, &mut outcome);
             return RunStatus::Finished(outcome);
         }
@@ -161,6 +158,7 @@ impl Engine for CellEngine {
         }
         match self.try_run_inline(&mut run) {
             Some(mut outcome) => {
+                run.deployment.counters.count_outcome(&outcome);
                 divert_read_only_lines(&run.invocation, &mut outcome);
                 RunStatus::Finished(outcome)
             }

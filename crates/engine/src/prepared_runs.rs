@@ -38,23 +38,28 @@ impl PreparedRuns {
     /// Replaces the contents with those of `invocations` that run a fast script, and need no migration.
     pub fn select_runs(&mut self, mut invocations: Vec<Invocation>, registry: &TypeRegistry) {
         self.runs.clear();
+        // True if the type of the last selected run has no canary.
+        let mut is_uniform = false;
         for index in 0..invocations.len() {
             let cell = &invocations[index].cell;
             let previous =
                 self.runs.last().map(|run| (run, &invocations[self.runs.len() - 1].cell));
             let inherits_state = previous.is_some_and(|(_, previous_cell)| previous_cell == cell);
-            let deployment = match previous {
+            let found = match previous {
                 Some((run, previous_cell))
-                    if inherits_state || previous_cell.type_name() == cell.type_name() =>
+                    if inherits_state
+                        || (is_uniform && previous_cell.type_name() == cell.type_name()) =>
                 {
-                    Some(run.deployment.clone())
+                    Some((run.deployment.clone(), is_uniform))
                 }
-                _ => registry.find_fast_deployment(cell.type_name()),
+                _ => registry.find_fast_deployment(cell),
             };
-            if let Some(deployment) = deployment
-                && deployment.get_script().is_some()
+            let Some((deployment, is_type_uniform)) = found else { continue };
+            deployment.adopt_state(&mut invocations[index]);
+            if deployment.get_script().is_some()
                 && invocations[index].get_migration_source(deployment.number).is_none()
             {
+                is_uniform = is_type_uniform;
                 let (state_id, next_state_id) =
                     (invocations[index].state.get_content_id(), ContentId::allocate());
                 if self.runs.len() < index {

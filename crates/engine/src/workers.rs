@@ -173,6 +173,7 @@ impl Shared {
         if stage == Stage::Long || run.is_expected_slow {
             run.deployment.long_run_bytes.fetch_sub(byte_count, Relaxed);
         }
+        run.deployment.counters.count_outcome(&outcome);
         let run_id = run.invocation.run_id;
         // While the run shares the state table, the protocol would have to copy it to write.
         drop(run);

@@ -191,7 +191,7 @@ async fn store_routes(
         if !is_restore {
             check_destination(
                 &compiled,
-                catalog.types.iter().map(|(name, info)| (name, &info.methods)),
+                catalog.list_active_deployments().map(|info| (&info.type_name, &info.methods)),
             )?;
         }
     }

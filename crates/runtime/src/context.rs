@@ -97,12 +97,8 @@ impl<E: Engine> Engine for Context<E> {
         self.engine.run_handler(invocation)
     }
 
-    fn get_run_cost(&self, type_name: &str) -> RunCost {
-        if self.local.clock.is_ready() {
-            self.engine.get_run_cost(type_name)
-        } else {
-            RunCost::High
-        }
+    fn get_run_cost(&self, cell: &CellName) -> RunCost {
+        if self.local.clock.is_ready() { self.engine.get_run_cost(cell) } else { RunCost::High }
     }
 
     fn prepare_runs(&mut self, invocations: Vec<Invocation>) {
@@ -113,8 +109,8 @@ impl<E: Engine> Engine for Context<E> {
         self.engine.count_prepared_runs()
     }
 
-    fn get_deployment(&self, type_name: &str) -> DeploymentNumber {
-        self.engine.get_deployment(type_name)
+    fn get_deployment(&self, cell: &CellName) -> DeploymentNumber {
+        self.engine.get_deployment(cell)
     }
 
     fn get_catalog_revision(&self) -> u64 {

@@ -168,6 +168,18 @@ fn register_error_metrics(
         }
     }
     registry.register("cell_errors", "Failed calls, timers and sends of hosted cells", errors);
+
+    let [runs, failures] = [(); 2].map(|()| Family::<[(&str, String); 2], Counter>::default());
+    for info in state.control.get_catalog().list_active_deployments() {
+        let types = state.control.node().get_type_registry();
+        let counts = types.get_run_counts(&info.type_name, info.deployment);
+        let labels =
+            [("type", info.type_name.clone()), ("deployment", info.deployment.to_string())];
+        runs.get_or_create(&labels).inc_by(counts.run_count);
+        failures.get_or_create(&labels).inc_by(counts.failure_count);
+    }
+    registry.register("deployment_runs", "Runs of methods", runs);
+    registry.register("deployment_failures", "Runs of methods that have failed", failures);
 }
 
 fn register_network_metrics(registry: &mut Registry, statistics: &NodeStatistics) {

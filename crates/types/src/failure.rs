@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, TimerSchedule, UnixTime};
+use crate::{DeploymentNumber, ErrorCode, TimerSchedule, UnixTime};
 
 /// The variants are stored, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ impl ErrorSource {
     }
 }
 
-/// The failures of one cell that have the same source, method, target and code.
+/// The failures of one cell that have the same source, method, target, code and deployment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorRecord {
     pub last_time: UnixTime,
@@ -37,6 +37,9 @@ pub struct ErrorRecord {
     pub code: ErrorCode,
     /// The message of the last failure.
     pub message: String,
+    /// The latest deployment that the cell had run, or 0 for a record of disk format 5 or earlier.
+    #[serde(deserialize_with = "crate::codec::deserialize_appended_field")]
+    pub deployment: DeploymentNumber,
 }
 
 /// What a host knows of a cell's failures without loading its value.

@@ -22,8 +22,8 @@ pub const MAX_EFFECTS_PER_RUN: usize = 256;
 pub trait Engine {
     fn run_handler(&mut self, invocation: Invocation) -> RunStatus;
 
-    /// Judges by the latest run of `type_name`.
-    fn get_run_cost(&self, _type_name: &str) -> RunCost {
+    /// Judges by the latest run of the deployment of `cell`.
+    fn get_run_cost(&self, _cell: &CellName) -> RunCost {
         RunCost::High
     }
 
@@ -39,8 +39,8 @@ pub trait Engine {
         0
     }
 
-    /// Returns the latest deployment of `type_name` that is installed on this node, or 0.
-    fn get_deployment(&self, _type_name: &str) -> DeploymentNumber {
+    /// Returns the deployment that `cell` runs on this node, or 0 if it knows none.
+    fn get_deployment(&self, _cell: &CellName) -> DeploymentNumber {
         0
     }
 
@@ -75,7 +75,7 @@ pub struct Invocation {
     pub state: Table,
     /// If true, a write or any other effect is a `handler_error`.
     pub is_read_only: bool,
-    /// The engine runs its latest deployment of the type, provided that it is at least this one.
+    /// The engine runs its latest deployment for the cell, provided that it is at least this one.
     pub min_deployment: DeploymentNumber,
     /// That deployment must also be at least the type's deployment in this revision of the catalog.
     pub min_catalog_revision: u64,

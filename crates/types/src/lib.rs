@@ -4,6 +4,7 @@
 //! so reordering their fields or variants changes that format.
 
 mod base;
+mod canary;
 mod cause;
 mod clock;
 pub mod codec;
@@ -41,6 +42,7 @@ mod value;
 pub mod version;
 
 pub use base::*;
+pub use canary::*;
 pub use cause::*;
 pub use clock::*;
 pub use consumer::*;

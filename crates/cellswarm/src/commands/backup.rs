@@ -11,7 +11,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
-    BackupId, CellListQuery, RouteList, RuleList, SinkList, StartedBackup, StoredTokenPage,
+    BackupId, CellListQuery, RestoredRollout, RouteList, RuleList, SinkList, StartedBackup,
+    StoredTokenPage,
 };
 use cellswarm_client::{CellName, Client, Method};
 use cellswarm_types::version::{ClusterVersion, MIN_CLUSTER_VERSION, get_max_cluster_version};
@@ -63,13 +64,22 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
         floating_addresses,
         address_zones,
     } = retry_request(|| client.send_bytes(Method::POST, paths::BACKUPS, Bytes::new())).await?;
-    let deployments = retry_request(|| client.list_types()).await?.types;
-    let types = deployments.iter().map(|current| TypeRecord {
+    let type_list = retry_request(|| client.list_types()).await?;
+    let deployments = type_list.types.iter().chain(&type_list.canaries);
+    let rollouts = deployments.clone().map(|info| {
+        let stable = type_list.types.iter().find(|stable| stable.type_name == info.type_name);
+        serde_json::to_string(&RestoredRollout {
+            canary: stable.map(|stable| stable.deployment).zip(info.canary.clone()),
+            equivalent_deployments: info.equivalent_deployments.clone(),
+        })
+    });
+    let types = deployments.map(|current| TypeRecord {
         type_name: current.type_name.clone(),
         deployment: current.deployment,
     });
     let manifest = Manifest {
         types: types.collect(),
+        rollouts: rollouts.collect::<Result<_, _>>()?,
         routes: encode_entries(read_json::<RouteList>(&client, paths::ROUTES).await?.routes)?,
         placement_rules: encode_entries(
             read_json::<RuleList>(&client, paths::PLACEMENT_RULES).await?.rules,
@@ -87,8 +97,8 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
             sink.name
         );
     }
-    for deployment in &manifest.types {
-        let path = format_path(paths::MODULE, &[&deployment.type_name]);
+    for TypeRecord { type_name, deployment } in &manifest.types {
+        let path = format!("{}?deployment={deployment}", format_path(paths::MODULE, &[type_name]));
         let module = retry_request(|| client.get_bytes(&path)).await?;
         writer.write_record(&module)?;
         pacer.charge_value(module.len()).await;
@@ -97,14 +107,14 @@ async fn write_backup(arguments: &Arguments) -> Result<Report> {
     writer.write_record(&generation)?;
     // A cell that has run a later deployment would refuse the module in the file.
     ensure!(
-        retry_request(|| client.list_types()).await?.types == deployments,
+        retry_request(|| client.list_types()).await? == type_list,
         "a type was deployed during the backup; run it again"
     );
     ensure!(
         read_required_version(&client).await? == version,
         "an upgrade was finalized during the backup; run it again"
     );
-    Ok(Report { cell_count, type_count: manifest.types.len(), file_bytes: writer.commit_file()? })
+    Ok(Report { cell_count, type_count: type_list.types.len(), file_bytes: writer.commit_file()? })
 }
 
 /// Returns a version that no value of the swarm exceeds.

@@ -260,6 +260,7 @@ pub fn format_error_table<'a>(rows: impl Iterator<Item = (&'a String, &'a ErrorI
             cell.clone(),
             error.last_time.clone(),
             error.count.to_string(),
+            error.deployment.map(|number| number.to_string()).unwrap_or_default(),
             format!("{}{}", error.source, target.unwrap_or_default()),
             error.method.clone(),
             format!(
@@ -269,5 +270,5 @@ pub fn format_error_table<'a>(rows: impl Iterator<Item = (&'a String, &'a ErrorI
             ),
         ]
     });
-    format_table(["CELL", "LAST FAILURE", "COUNT", "SOURCE", "METHOD", "ERROR"], rows)
+    format_table(["CELL", "LAST FAILURE", "COUNT", "DEPLOYMENT", "SOURCE", "METHOD", "ERROR"], rows)
 }

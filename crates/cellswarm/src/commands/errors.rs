@@ -17,6 +17,9 @@ pub struct Arguments {
     /// List only cells of this type
     #[arg(long = "type", value_name = "TYPE")]
     type_name: Option<String>,
+    /// List only errors of this deployment of the type, such as its canary
+    #[arg(long, value_name = "NUMBER", requires = "type_name")]
+    deployment: Option<u32>,
     /// Maximum number of cells
     #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -27,7 +30,7 @@ pub struct Arguments {
 }
 
 pub async fn run(
-    Arguments { since, type_name, limit, connection, output }: Arguments,
+    Arguments { since, type_name, deployment, limit, connection, output }: Arguments,
 ) -> Result<()> {
     let client = connection.create_client()?;
     let mut query = FailingCellQuery {
@@ -36,10 +39,20 @@ pub async fn run(
         limit: Some(limit.min(PAGE_CELL_COUNT)),
         ..FailingCellQuery::default()
     };
-    let mut list = client.list_failing_cells(&query).await?;
+    let read_page = async |query: &FailingCellQuery| {
+        let mut page = client.list_failing_cells(query).await?;
+        let cell_count = page.cells.len();
+        page.cells.retain_mut(|cell| {
+            cell.errors.retain(|error| deployment.is_none() || error.deployment == deployment);
+            deployment.is_none() || !cell.errors.is_empty()
+        });
+        page.cell_count -= (cell_count - page.cells.len()) as u64;
+        anyhow::Ok(page)
+    };
+    let mut list = read_page(&query).await?;
     while let (Some(_), remaining_count @ 1..) = (&list.next, limit - list.cells.len() as u32) {
         (query.after, query.limit) = (list.next, Some(remaining_count.min(PAGE_CELL_COUNT)));
-        let page = client.list_failing_cells(&query).await?;
+        let page = read_page(&query).await?;
         list.cell_count = list.cells.len() as u64 + page.cell_count;
         list.cells.extend(page.cells);
         list.is_complete &= page.is_complete;

@@ -9,7 +9,7 @@ use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
     RestoreOutcome, RestoreState, RestoredType, TimeSourceSetting, TimeStatus, TimeZoneSetting,
 };
-use cellswarm_client::{CellName, Client, ErrorCode, Method};
+use cellswarm_client::{CellName, Client, ErrorCode, Method, append_query};
 use cellswarm_control::get_observed_time;
 use cellswarm_types::version::MIN_CLUSTER_VERSION;
 use cellswarm_types::{CellPattern, SwarmTime, Value, get_generation};
@@ -18,7 +18,7 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::restore_cells::restore_cells;
-use crate::backup_file::{BackupReader, CellRecord, Manifest};
+use crate::backup_file::{BackupReader, CellRecord, Manifest, TypeRecord};
 use crate::progress::create_progress_bar;
 use crate::transfer::{MAX_CONCURRENT_CELLS, Pacer, TransferArguments, retry_request};
 
@@ -191,11 +191,13 @@ async fn import_types_and_cells(
         format!("{}?source_deployment={number}", format_path(template, &[type_name, instance_name]))
     };
     let mut catalog_revision = 0;
-    for type_name in manifest.types.iter().map(|source| &source.type_name) {
-        let (path, module) = (
-            format_import_path(paths::MODULE, type_name, ""),
-            backup.reader.read_record::<Bytes>()?,
+    for (index, TypeRecord { type_name, deployment }) in manifest.types.iter().enumerate() {
+        let rollout = serde_json::to_string(&manifest.parse_rollout(index)?)?;
+        let path = append_query(
+            &format_path(paths::MODULE, &[type_name]),
+            &[("source_deployment", deployment.to_string()), ("rollout", rollout)],
         );
+        let module = backup.reader.read_record::<Bytes>()?;
         pacer.charge_value(module.len()).await;
         let upload = client.send_bytes::<RestoredType>(Method::PUT, &path, module);
         let restored = upload.await.with_context(|| format!("cannot restore type {type_name}"))?;

@@ -71,9 +71,7 @@ impl Control {
         let catalog = self.get_catalog();
         self.credentials.remove_revoked(&catalog);
         if shard == Shard::Main {
-            let deployments =
-                catalog.types.iter().map(|(name, current)| (name.clone(), current.deployment));
-            self.node.get_type_registry().set_catalog(catalog.revision, deployments);
+            self.report_rollouts(&catalog);
             self.node.set_placement_rules(catalog.placement_rules.clone(), catalog.revision);
             self.node.raise_catalog_version(revision);
         }

@@ -93,11 +93,26 @@ pub struct Catalog {
     pub entries: CatalogEntries,
     /// The current deployment of each type, parsed once because every call needs it.
     pub types: BTreeMap<String, DeploymentInfo>,
+    /// The deployment that the selected cells of a type run instead.
+    pub canaries: BTreeMap<String, DeploymentInfo>,
     pub placement_rules: Arc<PlacementRules>,
     token_shards: BTreeMap<u8, CatalogEntries>,
 }
 
 impl Catalog {
+    /// Iterates over the deployments that cells run: the current ones, and then the canaries.
+    pub fn list_active_deployments(&self) -> impl Iterator<Item = &DeploymentInfo> {
+        self.types.values().chain(self.canaries.values())
+    }
+
+    /// Like [`Self::list_active_deployments`], for one type.
+    pub fn list_type_deployments<'a>(
+        &'a self,
+        type_name: &str,
+    ) -> impl Iterator<Item = &'a DeploymentInfo> + use<'a> {
+        self.types.get(type_name).into_iter().chain(self.canaries.get(type_name))
+    }
+
     pub(crate) fn get_shard(&self, shard: Shard) -> &CatalogEntries {
         static EMPTY_SHARD: LazyLock<CatalogEntries> = LazyLock::new(CatalogEntries::default);
         match shard {
@@ -124,8 +139,12 @@ impl Catalog {
             return;
         }
         self.types.clear();
+        self.canaries.clear();
         for (_, deployment) in entries.scan_prefix::<DeploymentInfo>(DEPLOYMENT_PREFIX) {
-            self.types.insert(deployment.type_name.clone(), deployment);
+            self.canaries.remove(&deployment.type_name);
+            let map =
+                if deployment.canary.is_some() { &mut self.canaries } else { &mut self.types };
+            map.insert(deployment.type_name.clone(), deployment);
         }
         self.placement_rules = crate::placement::load_placement_rules(&entries).into();
         (self.revision, self.entries) = (entries.get_revision(), entries);

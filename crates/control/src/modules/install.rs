@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellswarm_api::DeploymentInfo;
+use cellswarm_engine::Rollout;
 use cellswarm_types::{CellError, DeploymentNumber};
 
 use super::ModuleId;
@@ -15,22 +17,35 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PENDING_TYPES: usize = 4096;
 
 impl Control {
+    /// Tells the engine which deployment each cell runs. An outdated `catalog` has no effect.
+    pub(crate) fn report_rollouts(&self, catalog: &Catalog) {
+        let create_rollout = |stable: &DeploymentInfo| Rollout {
+            stable: stable.deployment,
+            equivalent_deployments: stable.equivalent_deployments.clone(),
+            canary: (catalog.canaries.get(&stable.type_name))
+                .and_then(|info| Some((info.deployment, info.canary.clone()?))),
+        };
+        let rollouts =
+            catalog.types.iter().map(|(name, info)| (name.clone(), create_rollout(info)));
+        self.node.get_type_registry().set_catalog(catalog.revision, rollouts);
+    }
+
     pub(super) async fn follow_deployments(self: Arc<Self>) {
         let mut catalogs = self.watch_catalog();
         catalogs.mark_changed();
         let mut previous = Arc::<Catalog>::default();
         while catalogs.changed().await.is_ok() {
             let catalog = catalogs.borrow().clone();
-            if catalog.types == previous.types {
+            if catalog.list_active_deployments().eq(previous.list_active_deployments()) {
                 continue;
             }
-            for (type_name, current) in &catalog.types {
-                if previous.types.get(type_name) != Some(current) {
-                    self.schedule_installation(type_name, current.deployment, false);
+            for name in catalog.types.keys() {
+                if catalog.list_type_deployments(name).ne(previous.list_type_deployments(name)) {
+                    self.schedule_installation(name, 0, false);
                 }
             }
             let mut retained: Vec<_> =
-                catalog.types.values().map(ModuleId::from_deployment).collect();
+                catalog.list_active_deployments().map(ModuleId::from_deployment).collect();
             retained.extend(self.modules.prefetched.lock().iter());
             if let Err(error) = self.modules.files.remove_modules_except(retained).await {
                 tracing::debug!(%error, "cannot remove unused modules");
@@ -39,7 +54,7 @@ impl Control {
         }
     }
 
-    /// Starts a task that installs the type's current deployment, unless one is running.
+    /// Starts a task that installs the type's current deployment and canary, unless one is running.
     pub(super) fn schedule_installation(
         self: &Arc<Self>,
         type_name: &str,
@@ -71,14 +86,33 @@ impl Control {
     ) -> Result<(), CellError> {
         let _guard = if is_urgent { None } else { Some(self.modules.background_lock.lock().await) };
         let registry = self.node.get_type_registry();
-        let get_current = || self.get_catalog().types.get(type_name).cloned();
-        if get_current().is_none_or(|current| current.deployment < min_deployment) {
+        let list_current =
+            |catalog: &Catalog| Vec::from_iter(catalog.list_type_deployments(type_name).cloned());
+        let current = list_current(&self.get_catalog());
+        if current.last().is_none_or(|latest| latest.deployment < min_deployment) {
             self.refresh_catalog(Deadline::after(CATALOG_READ_TIMEOUT)).await?;
         }
-        while let Some(current) = get_current() {
-            registry.install(type_name, current.deployment, self.load_module(&current).await?);
-            if get_current() == Some(current) {
-                return Ok(());
+        loop {
+            let catalog = self.get_catalog();
+            // The task that has adopted this catalog may not have reported it yet.
+            self.report_rollouts(&catalog);
+            let (current, mut result) = (list_current(&catalog), Ok(()));
+            if current.is_empty() {
+                break;
+            }
+            // One module that cannot be fetched must not stop the cells of the other.
+            for info in &current {
+                if !registry.is_installed(type_name, info.deployment) {
+                    let module = self.load_module(info).await;
+                    result =
+                        result
+                            .and(module.map(|module| {
+                                registry.install(type_name, info.deployment, module)
+                            }));
+                }
+            }
+            if list_current(&self.get_catalog()) == current {
+                return result;
             }
         }
         let removed_deployment = get_removed_deployment(&self.get_catalog().entries, type_name);

@@ -103,7 +103,7 @@ impl Control {
     ) -> Result<(), CellError> {
         self.adopt_newest_shards(survivors, deadline).await?;
         self.update_shards(&Vec::from_iter(Shard::list_all()), deadline, |_, _| Ok(())).await?;
-        for deployment in self.get_catalog().types.values() {
+        for deployment in self.get_catalog().list_active_deployments() {
             self.store_module(self.load_module(deployment).await?, deadline).await?;
         }
         Ok(())

@@ -86,7 +86,7 @@ pub fn try_resolve_publish(
     let (catalog, routes) = (server.control.get_catalog(), server.get_routes());
     let [result] = match_routes(&routes, &catalog, publish, &[]).into_inner().ok()?;
     let (call, route_hash) = result.ok().filter(|_| routes.revision == catalog.revision)?;
-    catalog.resolve_method(call.cell.type_name(), &call.method).ok()?;
+    catalog.resolve_method(&call.cell, &call.method).ok()?;
     let request = server.control.build_call(credential, call, Deadline::after(OPERATION_TIMEOUT));
     let result = match request.now_or_never()? {
         Ok(request) => Ok(ResolvedCall::new(request, route_hash)),
@@ -134,8 +134,7 @@ async fn authorize_call(
     let build_call = || async {
         let deadline = Deadline::after(OPERATION_TIMEOUT);
         let request = server.control.build_call(credential, call.clone(), deadline);
-        let method =
-            server.control.get_catalog().resolve_method(call.cell.type_name(), &call.method);
+        let method = server.control.get_catalog().resolve_method(&call.cell, &call.method);
         match method {
             // The caller confirms it, because a read here would block the later publishes.
             Err(error) if !error.code.is_transient() => {
@@ -208,7 +207,7 @@ fn build_route_call(
         None => publish.payload.clone(),
         Some(_) => {
             let mut methods =
-                catalog.types.get(cell.type_name()).into_iter().flat_map(|info| &info.methods);
+                catalog.get_cell_deployment(&cell).into_iter().flat_map(|info| &info.methods);
             let has_text_payload = methods.any(|info| info.has_text_payload && info.name == method);
             convert_inbound_payload(&route.definition, &publish.payload, has_text_payload)?
         }

@@ -53,14 +53,15 @@ impl Transaction<'_> {
             target: target.map(str::to_owned),
             code: error.code,
             message: error.message[..error.message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(),
+            deployment: self.get_metadata(MetadataKey::Deployment),
         };
         let prefix = [KEY_PREFIX[0], source as u8];
         let entries = self.value[Section::Metadata].scan_prefix(&prefix);
         let stored: Vec<(&[u8], ErrorRecord)> =
             entries.map(|(key, entry)| (key, decode_entry(entry))).collect();
         let repeated = stored.iter().find(|(_, other)| {
-            (&other.method, &other.target, other.code)
-                == (&record.method, &record.target, record.code)
+            (&other.method, &other.target, other.code, other.deployment)
+                == (&record.method, &record.target, record.code, record.deployment)
         });
         let oldest = stored.iter().min_by_key(|(_, other)| other.last_time);
         let key = match (repeated, oldest) {

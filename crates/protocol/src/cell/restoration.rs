@@ -13,8 +13,8 @@ use bytes::Bytes;
 use cellswarm_types::codec::encode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellError, ClockInstant, DeploymentNumber, ErrorCode, Event, FencingToken, ImportSettings,
-    Section, SwarmTime, Value, codec, get_generation, get_generation_start,
+    CellError, ClockInstant, DeploymentNumber, ErrorCode, Event, FOREIGN_DEPLOYMENT, FencingToken,
+    ImportSettings, Section, SwarmTime, Value, codec, get_generation, get_generation_start,
 };
 
 use super::backup_snapshot::is_snapshot_key;
@@ -123,11 +123,13 @@ impl Transaction<'_> {
         }
     }
 
-    /// Keeps state that the restored code has written from being migrated again.
+    /// Keeps state that the restored code has written from being migrated again. The numbers above
+    /// `old_number` are those of canaries.
     fn renumber_deployment(&mut self, old_number: DeploymentNumber, new_number: DeploymentNumber) {
         for key in [MetadataKey::Deployment, MetadataKey::StateDeployment] {
-            if self.get_metadata::<DeploymentNumber>(key) == old_number && old_number > 0 {
-                self.set_metadata(key, new_number);
+            let number: DeploymentNumber = self.get_metadata(key);
+            if (old_number..FOREIGN_DEPLOYMENT).contains(&number) && old_number > 0 {
+                self.set_metadata(key, new_number.saturating_add(number - old_number));
             }
         }
     }

@@ -87,7 +87,7 @@ impl Host {
         let is_collecting = self.fan_in.is_hot(context.now)
             && (1..self.get_step_limit(context)).contains(&queue.len())
             && self.deferred_job.is_none()
-            && context.environment.get_run_cost(record.header().name.type_name()) != RunCost::High;
+            && context.environment.get_run_cost(&record.header().name) != RunCost::High;
         is_collecting
             .then(|| self.get_proposal_time(context, record))
             .filter(|&time| time > context.now)
@@ -132,8 +132,7 @@ impl Host {
         let step_limit = self.get_step_limit(context);
         for step_count in 0..step_limit {
             if step_count >= context.node.scheduler.get_step_limit(RunCost::High)
-                && context.environment.get_run_cost(record.header().name.type_name())
-                    == RunCost::High
+                && context.environment.get_run_cost(&record.header().name) == RunCost::High
             {
                 break;
             }
@@ -262,8 +261,7 @@ impl Host {
 
     fn get_timer_delay(&self, context: &Context, record: &Record) -> Option<Duration> {
         let timer_queue = self.pending_work.as_ref()?.timers.as_ref()?;
-        let get_deployment =
-            || context.environment.get_deployment(record.header().name.type_name());
+        let get_deployment = || context.environment.get_deployment(&record.header().name);
         timer_queue.get_delay(&context.environment.read_clock(), get_deployment)
     }
 
@@ -315,7 +313,7 @@ impl Host {
             && (queue.is_empty() || !self.was_last_job_timer || self.must_delay_event_read(context, queue))
         {
             self.was_last_job_timer = true;
-            let deployment = context.environment.get_deployment(record.header().name.type_name());
+            let deployment = context.environment.get_deployment(&record.header().name);
             let previous_version = self.version;
             let run = self
                 .transact(context, record, |transaction| transaction.start_due_timer(deployment));

@@ -20,7 +20,7 @@ impl Host {
         queue: &VecDeque<Delivery>,
         forecast: &mut RunForecast,
     ) {
-        let cost = context.environment.get_run_cost(record.header().name.type_name());
+        let cost = context.environment.get_run_cost(&record.header().name);
         if cost != RunCost::Batchable
             || !self.can_start_requests(context, record)
             || self.get_batch_end(context, record, queue).is_some()

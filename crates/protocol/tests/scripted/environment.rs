@@ -102,7 +102,7 @@ impl TestEnvironment {
 /// The state is one string. Every method that is not read-only appends its payload to it, and every
 /// method replies with it. Some methods have a further effect.
 impl Engine for TestEnvironment {
-    fn get_deployment(&self, _: &str) -> DeploymentNumber {
+    fn get_deployment(&self, _: &CellName) -> DeploymentNumber {
         1 + self.upgrade_count
     }
 
@@ -110,7 +110,7 @@ impl Engine for TestEnvironment {
         0
     }
 
-    fn get_run_cost(&self, _: &str) -> RunCost {
+    fn get_run_cost(&self, _: &CellName) -> RunCost {
         RunCost::Batchable
     }
 
@@ -145,7 +145,7 @@ impl Engine for TestEnvironment {
                 ..RunOutcome::new(1, result)
             });
         }
-        let deployment = self.get_deployment(invocation.cell.type_name());
+        let deployment = self.get_deployment(&invocation.cell);
         let is_failing = self.failing_payloads.iter().any(|&payload| invocation.payload == payload);
         let Invocation { method, payload, state, is_read_only, message, .. } = invocation;
         let text =

@@ -5,11 +5,11 @@ use axum::extract::{FromRequest, Request};
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use cellswarm_api::{
-    BackupId, CellVersion, RestoreQuery, RestoreState, RestoredType, Scope, StartedBackup,
-    StateRestorationQuery, paths,
+    BackupId, CellVersion, ModuleQuery, RestoreQuery, RestoreState, RestoredType, Scope,
+    StartedBackup, StateRestorationQuery, paths,
 };
 use cellswarm_engine::MAX_MODULE_BYTES;
-use cellswarm_types::{Operation, codec};
+use cellswarm_types::{ErrorCode, Operation, codec};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
@@ -71,13 +71,17 @@ async fn finish_restore(caller: Caller) -> ApiResult<Json<()>> {
     Ok(Json(caller.authorize(Scope::Admin, None)?.finish_restore(caller.deadline).await?))
 }
 
-/// Returns the current module of a type.
-#[utoipa::path(get, path = paths::MODULE,
+/// Returns the current module of a type, or that of its canary.
+#[utoipa::path(get, path = paths::MODULE, params(ModuleQuery),
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn export_module(caller: Caller, PathSegment(type_name): PathSegment) -> ApiResult<Bytes> {
+async fn export_module(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    QueryString(query): QueryString<ModuleQuery>,
+) -> ApiResult<Bytes> {
     Ok(caller
         .authorize(Scope::Admin, Some(&type_name))?
-        .export_module(&type_name, caller.deadline)
+        .export_module(&type_name, query.deployment, caller.deadline)
         .await?)
 }
 
@@ -93,9 +97,15 @@ async fn import_type(
 ) -> ApiResult<Json<RestoredType>> {
     let control = caller.authorize(Scope::Admin, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
+    let rollout = query.rollout.as_deref().map(serde_json::from_str).transpose();
+    let rollout = rollout
+        .map_err(|error| {
+            ErrorCode::InvalidRequest.with_message(format!("invalid rollout: {error}"))
+        })?
+        .unwrap_or_default();
     Ok(Json(
         control
-            .import_type(&type_name, body.bytes, query.source_deployment, caller.deadline)
+            .import_type(&type_name, body.bytes, query.source_deployment, rollout, caller.deadline)
             .await?,
     ))
 }

@@ -1,10 +1,10 @@
-//! `/v1/types`: deploys, lists and rolls back cell types.
+//! `/v1/types`: deploys, lists, promotes and rolls back cell types.
 
 use axum::Json;
 use axum::extract::{FromRequest, Request};
 use cellswarm_api::{
-    DeploymentInfo, DeploymentList, DryRunQuery, ForceQuery, MethodInfo, RemovedType,
-    RollbackRequest, Scope, TypeList, paths,
+    CanaryQuery, DeploymentInfo, DeploymentList, DryRunQuery, ForceQuery, MethodInfo,
+    PromotionRequest, RemovedType, RollbackRequest, Scope, TypeList, TypeStatus, paths,
 };
 use cellswarm_control::estimate_deployment_bytes;
 use cellswarm_engine::MAX_MODULE_BYTES;
@@ -20,18 +20,23 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(check_deployment, check_type_removal))
         .routes(routes!(list_deployments))
         .routes(routes!(roll_back_type))
+        .routes(routes!(deploy_canary, roll_back_canary))
+        .routes(routes!(promote_canary))
+        .routes(routes!(read_type_status))
 }
 
-/// Returns the current deployment of each type that the token covers.
+/// Returns the current deployment and the canary of each type that the token covers.
 #[utoipa::path(get, path = paths::TYPES, responses((status = OK, body = TypeList)))]
 async fn list_types(caller: Caller) -> ApiResult<Json<TypeList>> {
     let catalog = caller.authorize(Scope::Read, None)?.refresh_catalog(caller.deadline).await?;
     let is_visible = |current: &&DeploymentInfo| caller.credential.covers_type(&current.type_name);
-    Ok(Json(TypeList { types: catalog.types.values().filter(is_visible).cloned().collect() }))
+    let [types, canaries] = [&catalog.types, &catalog.canaries]
+        .map(|deployments| deployments.values().filter(is_visible).cloned().collect());
+    Ok(Json(TypeList { types, canaries }))
 }
 
 /// Deploys or upgrades a type. Deploying its current module again changes nothing.
-/// Removing a method is a `conflict` without `force`.
+/// It ends a canary. Removing a method or lowering `stateVersion` is a `conflict` without `force`.
 #[utoipa::path(put, path = paths::TYPE, params(ForceQuery),
     request_body(content_type = "application/octet-stream", description = "The module."),
     responses((status = OK, body = DeploymentInfo)))]
@@ -68,7 +73,8 @@ async fn check_deployment(
 ) -> ApiResult<Json<Vec<MethodInfo>>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
-    let methods = control.check_deployment(&type_name, body.bytes, force, caller.deadline).await?;
+    let methods =
+        control.check_deployment(&type_name, body.bytes, force, caller.deadline).await?.methods;
     control.refresh_catalog(caller.deadline).await?.entries.require_changeable_types()?;
     let added_bytes = estimate_deployment_bytes(&methods) + reserved_bytes as usize;
     control.require_catalog_space(added_bytes, caller.deadline).await?;
@@ -110,4 +116,59 @@ async fn roll_back_type(
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     Ok(Json(control.roll_back_type(&type_name, request.deployment, force, caller.deadline).await?))
+}
+
+/// Deploys a module to some cells of a type, and to those of its present canary.
+#[utoipa::path(put, path = paths::TYPE_CANARY, params(CanaryQuery),
+    request_body(content_type = "application/octet-stream", description = "The module."),
+    responses((status = OK, body = DeploymentInfo)))]
+async fn deploy_canary(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    QueryString(pairs): QueryString<Vec<(String, String)>>,
+    request: Request,
+) -> ApiResult<Json<DeploymentInfo>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
+    let query = CanaryQuery::from_pairs(pairs)?;
+    let canary = Some(query.parse_selector()?);
+    Ok(Json(
+        control.deploy_module(&type_name, body.bytes, canary, query.force, caller.deadline).await?,
+    ))
+}
+
+/// Rolls back the canary of a type, if it has one, and returns the deployment of all its cells.
+#[utoipa::path(delete, path = paths::TYPE_CANARY, params(ForceQuery),
+    responses((status = OK, body = DeploymentInfo)))]
+async fn roll_back_canary(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
+) -> ApiResult<Json<DeploymentInfo>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    Ok(Json(control.roll_back_canary(&type_name, force, caller.deadline).await?))
+}
+
+/// Makes the canary of a type the deployment of all its cells.
+#[utoipa::path(post, path = paths::TYPE_PROMOTION, params(ForceQuery),
+    request_body = PromotionRequest,
+    responses((status = OK, body = DeploymentInfo)))]
+async fn promote_canary(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
+    JsonBody(request): JsonBody<PromotionRequest>,
+) -> ApiResult<Json<DeploymentInfo>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    Ok(Json(control.promote_canary(&type_name, request.deployment, force, caller.deadline).await?))
+}
+
+/// Returns the current deployment of a type and its canary, with their runs and failures.
+#[utoipa::path(get, path = paths::TYPE_STATUS, responses((status = OK, body = TypeStatus)))]
+async fn read_type_status(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+) -> ApiResult<Json<TypeStatus>> {
+    let control = caller.authorize(Scope::Read, Some(&type_name))?;
+    Ok(Json(control.read_type_status(&type_name, caller.deadline).await?))
 }

@@ -32,17 +32,17 @@ use crate::output::escape_control_characters;
 
 #[derive(Serialize)]
 pub struct Change {
-    /// `time_zone`, `placement NAME`, `sink NAME`, `type NAME` or `route NAME`.
-    subject: String,
+    /// `time_zone`, `placement NAME`, `sink NAME`, `type NAME`, `canary NAME` or `route NAME`.
+    pub(super) subject: String,
     /// Null for an addition. A type is represented by the hash of its module, and a sink without secrets.
-    old: Value,
+    pub(super) old: Value,
     /// Null for a removal.
-    new: Value,
+    pub(super) new: Value,
     #[serde(skip)]
-    path: String,
+    pub(super) path: String,
     /// The body of a `PUT`, or `None` for a `DELETE`.
     #[serde(skip)]
-    body: Option<Bytes>,
+    pub(super) body: Option<Bytes>,
 }
 
 impl fmt::Display for Change {
@@ -79,7 +79,7 @@ pub struct Plan {
     /// The types that the file lacks, but that have cells.
     pub kept_types: Vec<String>,
     /// The methods of each type that exists after the changes.
-    methods_by_type: BTreeMap<String, Vec<MethodInfo>>,
+    pub(super) methods_by_type: BTreeMap<String, Vec<MethodInfo>>,
     old_methods_by_type: BTreeMap<String, Vec<MethodInfo>>,
     /// True if a forced deployment removes a method, which a route may need.
     removes_method: bool,
@@ -89,8 +89,10 @@ impl Plan {
     pub async fn compute(client: &Client, file: &SiteFile, force: bool) -> Result<Self> {
         let mut plan = Self::default();
         plan.compare_time_zone(client, file).await?;
-        let type_removals = plan.compare_types(client, file, force).await?;
+        let deployed = client.list_types().await?;
+        let type_removals = plan.compare_types(client, file, &deployed.types, force).await?;
         plan.sort_deployments(force)?;
+        plan.compare_canaries(client, file, &deployed, force).await?;
         plan.compare_routes(client, file).await?;
         plan.compare_placement_rules(client, file, force).await?;
         plan.changes.retain(|change| change.old != change.new);
@@ -181,9 +183,9 @@ impl Plan {
         &mut self,
         client: &Client,
         file: &SiteFile,
+        deployed: &[DeploymentInfo],
         force: bool,
     ) -> Result<Vec<Change>> {
-        let deployed = client.list_types().await?.types;
         let get_methods = |info: &DeploymentInfo| (info.type_name.clone(), info.methods.clone());
         self.methods_by_type = deployed.iter().map(get_methods).collect();
         self.old_methods_by_type.clone_from(&self.methods_by_type);

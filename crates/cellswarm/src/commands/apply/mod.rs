@@ -1,5 +1,6 @@
 //! `cellswarm apply`: makes swarms match a file of types, routes, placement rules and the time zone.
 
+mod canaries;
 mod changes;
 mod deployment_order;
 mod site_file;
@@ -34,7 +35,7 @@ pub struct Arguments {
     /// Apply the file to every stored context
     #[arg(long, conflicts_with_all = ["urls", "token"])]
     all_contexts: bool,
-    /// Deploy a module even if it removes a method, or if types send to each other's new methods;
+    /// Deploy a module even if it removes a method or lowers stateVersion, or if types send to each other's new methods;
     /// accept a placement rule as `placement add --force` does
     #[arg(long)]
     force: bool,
