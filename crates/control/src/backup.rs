@@ -281,7 +281,7 @@ impl Control {
             entries.require_open_imports()?;
             import_deployment(entries, candidate.clone(), source_stable)
         };
-        self.commit_deployment(module, &import, deadline).await?;
+        self.commit_deployment(module, None, &import, deadline).await?;
         Ok(RestoredType { catalog_revision: self.get_catalog().revision })
     }
 

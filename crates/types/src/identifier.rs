@@ -79,6 +79,8 @@ pub const MAX_IDENTIFIER_BYTES: usize = 64;
 pub const MAX_INSTANCE_NAME_BYTES: usize = 200;
 pub const SINK_PREFIX: &str = "$sink/";
 const DIRECTORY_TYPE: &str = "$directory";
+/// The type of the system cells that each hold a chunk of a module.
+pub const MODULE_TYPE: &str = "$module";
 
 /// Checks a type, method, event or timer name. `kind` names it in the error message.
 pub fn validate_identifier(kind: &str, text: &str) -> Result<(), CellError> {

@@ -7,6 +7,9 @@
 mod history;
 mod status;
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use cellswarm_api::{DeploymentInfo, MethodInfo};
 use cellswarm_calendar::format_unix_time;
@@ -19,6 +22,7 @@ pub(crate) use history::{DEPLOYMENT_PREFIX, History, format_deployment_key};
 use tokio::sync::Mutex;
 
 use crate::catalog::Shard;
+use crate::modules::StorageReceipt;
 use crate::{CatalogEntries, Control, Deadline, ModuleId};
 
 /// Validation compiles the module. One at a time bounds its memory.
@@ -105,7 +109,7 @@ impl Control {
         let candidate = DeploymentInfo { canary, deployed_at: self.format_time(), ..described };
         let edit =
             |entries: &mut CatalogEntries| edit_history(entries, candidate.clone(), is_forced);
-        self.commit_deployment(module, &edit, deadline).await
+        self.commit_deployment(module, None, &edit, deadline).await
     }
 
     /// Makes the checks of [`Self::deploy_module`] without a change, and describes the module.
@@ -174,7 +178,13 @@ impl Control {
             DeploymentInfo { deployed_at: self.format_time(), ..create_rollback(earlier) };
         let edit =
             |entries: &mut CatalogEntries| edit_history(entries, candidate.clone(), is_forced);
-        self.commit_deployment(module, &edit, deadline).await
+        self.commit_deployment(
+            module,
+            Some(StorageReceipt::from_deployment(earlier)),
+            &edit,
+            deadline,
+        )
+        .await
     }
 
     /// Returns the cells of the canary of `type_name`, if it has one, to the module of the others.
@@ -222,16 +232,34 @@ impl Control {
         self.commit_history_edit(&edit, deadline).await
     }
 
-    /// Spreads and stores `module`, and then commits `edit`, which deploys it.
+    /// Spreads and stores `module`, and then commits `edit`, which deploys it. The module is not
+    /// stored again while `receipt` holds.
     pub(crate) async fn commit_deployment(
         &self,
         module: Bytes,
+        mut receipt: Option<StorageReceipt>,
         edit: &HistoryEdit<'_>,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         self.distribute_module(module.clone(), deadline.get_remaining_time() / 2).await;
-        self.store_module(module, deadline).await?;
-        self.commit_history_edit(edit, deadline).await
+        loop {
+            let receipt = match receipt.take() {
+                Some(receipt) => receipt,
+                None => self.store_deployed_module(module.clone(), deadline).await?,
+            };
+            let is_collected = AtomicBool::new(false);
+            let checked_edit = |entries: &mut CatalogEntries| {
+                if !receipt.accepts_catalog(entries) {
+                    is_collected.store(true, Relaxed);
+                    return Err(ErrorCode::Unavailable.with_message("the module may be deleted"));
+                }
+                edit(entries)
+            };
+            let result = self.commit_history_edit(&checked_edit, deadline).await;
+            if !is_collected.into_inner() {
+                return result;
+            }
+        }
     }
 
     async fn commit_history_edit(

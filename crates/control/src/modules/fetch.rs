@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_api::DeploymentInfo;
-use cellswarm_types::{CellError, CellName, ErrorCode, Operation, Priority, ReplicaId, StatePage};
+use cellswarm_types::{
+    CellError, CellName, ErrorCode, MODULE_TYPE, Operation, Priority, ReplicaId, StatePage,
+};
 use futures_util::stream::{self, BoxStream, FuturesUnordered, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 
+use super::collection::STAMP_KEY;
 use super::{CHUNK_BYTES, ModuleId};
 use crate::{Control, Deadline, PeerService, ServiceId};
 
@@ -16,7 +19,7 @@ pub(super) const PEER_CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
 const CELL_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERIED_PEER_COUNT: usize = 5;
 const PEER_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
-const CHUNK_KEY: &str = "chunk";
+pub(super) const CHUNK_KEY: &str = "chunk";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct ChunkId {
@@ -31,7 +34,10 @@ impl PeerService for ChunkId {
 
 impl ChunkId {
     fn get_cell(self) -> CellName {
-        CellName::new_system("module", &format!("{}-{}", self.module.format_hash(), self.index))
+        CellName::new_system(
+            &MODULE_TYPE[1..],
+            &format!("{}-{}", self.module.format_hash(), self.index),
+        )
     }
 }
 
@@ -51,7 +57,7 @@ pub(super) enum Source {
 }
 
 impl Control {
-    /// Returns when `module` is durable in its system cells. Repeating it has no effect.
+    /// Returns when `module` is durable in its system cells.
     pub(crate) async fn store_module(
         &self,
         module: Bytes,
@@ -59,7 +65,10 @@ impl Control {
     ) -> Result<ModuleId, CellError> {
         let id = ModuleId::compute(&module);
         for (index, chunk) in (0..).zip(module.chunks(CHUNK_BYTES as usize)) {
-            let writes = vec![(CHUNK_KEY.into(), Some(Bytes::copy_from_slice(chunk)))];
+            let writes = vec![
+                (CHUNK_KEY.into(), Some(Bytes::copy_from_slice(chunk))),
+                (STAMP_KEY.into(), Some(self.create_stamp())),
+            ];
             let transaction = Operation::Transact { conditions: Vec::new(), writes };
             self.submit_operation(ChunkId { module: id, index }.get_cell(), transaction, deadline)
                 .await?;

@@ -7,7 +7,6 @@ use cellswarm_api::DeploymentInfo;
 use cellswarm_engine::Rollout;
 use cellswarm_types::{CellError, DeploymentNumber};
 
-use super::ModuleId;
 use crate::type_removal::get_removed_deployment;
 use crate::{Catalog, Control, Deadline};
 
@@ -44,12 +43,7 @@ impl Control {
                     self.schedule_installation(name, 0, false);
                 }
             }
-            let mut retained: Vec<_> =
-                catalog.list_active_deployments().map(ModuleId::from_deployment).collect();
-            retained.extend(self.modules.prefetched.lock().iter());
-            if let Err(error) = self.modules.files.remove_modules_except(retained).await {
-                tracing::debug!(%error, "cannot remove unused modules");
-            }
+            self.remove_unused_files().await;
             previous = catalog;
         }
     }

@@ -6,6 +6,7 @@
 //! from disk. The system cells hold the durable copy; a node's files are a cache that lets it start
 //! and take over cells without any other node.
 
+mod collection;
 mod fetch;
 mod files;
 mod install;
@@ -13,9 +14,11 @@ mod prefetch;
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use cellswarm_api::DeploymentInfo;
 use cellswarm_node::NodeHandle;
+pub(crate) use collection::StorageReceipt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -55,8 +58,8 @@ pub(crate) struct ModuleStore {
     background_lock: tokio::sync::Mutex<()>,
     /// The types that have an installation task, and whether a request waits for it.
     pending_types: Mutex<HashSet<(String, bool)>>,
-    /// The last prefetched modules. Their deployments may not be committed yet.
-    prefetched: Mutex<VecDeque<ModuleId>>,
+    /// The last prefetched modules whose deployments are not committed yet, and when each arrived.
+    prefetched: Mutex<VecDeque<(ModuleId, Instant)>>,
 }
 
 impl ModuleStore {
@@ -81,5 +84,6 @@ impl Control {
             control.schedule_installation(type_name, min_deployment, true);
         });
         tokio::spawn(self.clone().follow_deployments());
+        tokio::spawn(self.clone().collect_unused_modules());
     }
 }

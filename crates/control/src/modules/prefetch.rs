@@ -5,7 +5,7 @@
 //! optimization: a node that it misses fetches the module after the commit.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, Priority, ReplicaId};
@@ -17,6 +17,8 @@ use super::{CHUNK_BYTES, ModuleId};
 use crate::{Control, Deadline, PeerService, ServiceId};
 
 const MAX_PREFETCHED_MODULES: usize = 16;
+/// A deployment that has not committed by then has failed.
+const MAX_PREFETCH_AGE: Duration = Duration::from_secs(300);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PrefetchModule {
@@ -76,9 +78,16 @@ impl Control {
         self.load_module_from(request.module, stream::iter([source]).boxed()).await.map(drop)
     }
 
+    /// Returns the prefetched modules that may still be deployed, apart from the `active` ones.
+    pub(super) fn list_pending_modules(&self, active: &[ModuleId]) -> Vec<ModuleId> {
+        let mut prefetched = self.modules.prefetched.lock();
+        prefetched.retain(|(id, time)| !active.contains(id) && time.elapsed() < MAX_PREFETCH_AGE);
+        prefetched.iter().map(|&(id, _)| id).collect()
+    }
+
     fn retain_prefetched_module(&self, id: ModuleId) {
         let mut prefetched = self.modules.prefetched.lock();
-        prefetched.push_front(id);
+        prefetched.push_front((id, Instant::now()));
         prefetched.truncate(MAX_PREFETCHED_MODULES);
     }
 }

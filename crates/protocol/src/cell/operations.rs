@@ -288,6 +288,9 @@ impl Transaction<'_> {
         }
         self.check_session_quota(&state, writes)?;
         writes.iter().for_each(|(key, entry)| self.set(Section::State, key, entry.clone()));
+        if state.is_empty() && self.name.type_name() == cellswarm_types::MODULE_TYPE {
+            self.mark_unused_cell_deleted();
+        }
         Ok(())
     }
 
