@@ -115,10 +115,10 @@ class FaultSwarm(Swarm):
         except ValueError:
             return response.status, content
 
-    def deploy_source(self, cell_type, source):
+    def deploy_source(self, cell_type, source, flags=""):
         path = self.directory / f"{cell_type}.ts"
         path.write_text(source)
-        return self.run_command(f"deploy --type {cell_type}", path)
+        return self.run_command(f"deploy --type {cell_type} {flags}", path)
 
     def list_replicas(self, cell):
         """Returns the nodes that hold the existing `cell`, with its host first."""

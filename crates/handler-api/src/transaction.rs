@@ -25,7 +25,7 @@ use crate::random::RandomSequence;
 use crate::state::{KeyList, StateOverlay};
 
 /// Calling order: `new`; the migration hook, if [`Self::get_migration_source`] returns a
-/// deployment; [`Self::declare_state_version`], if the code has one; [`Self::begin_method`]; the method; [`Self::finish`].
+/// deployment; [`Self::declare_state_version`], with 0 if the code has none; [`Self::begin_method`]; the method; [`Self::finish`].
 pub struct Transaction {
     invocation: Invocation,
     deployment: DeploymentNumber,
@@ -78,12 +78,10 @@ impl Transaction {
         self.invocation.state_version
     }
 
-    /// Stores the `version` of the running code. A lower one is stored only if the migration hook has
-    /// changed the state. Otherwise a rollback and the next upgrade would convert the state twice.
+    /// Stores the `version` of the running code. A lower one is stored only if the run changes the
+    /// state. Otherwise a rollback and the next upgrade would convert the same state twice.
     pub fn declare_state_version(&mut self, version: StateVersion) {
-        if version > self.invocation.state_version || self.state.has_writes() {
-            self.effects.state_version = Some(version);
-        }
+        self.effects.state_version = Some(version).filter(|&own| own != self.get_state_version());
     }
 
     /// Ends the migration phase, in which even a read-only run may write.
@@ -285,6 +283,9 @@ impl Transaction {
                 Ok(Effects { reply: self.effects.reply, ..Effects::default() })
             }
             Ok(()) => {
+                self.effects.state_version.take_if(|&mut own| {
+                    own < self.invocation.state_version && !self.state.has_writes()
+                });
                 self.state.take_writes(&mut self.effects, has_successor);
                 Ok(self.effects)
             }

@@ -175,7 +175,8 @@ impl Sandbox {
             let result = borrow_value(hook).call_function(&this, [&cell, &source, &version])?;
             settle_value(result.into_value())?;
         }
-        if let Some(version) = self.exports.state_version.filter(|&own| own != task.state_version) {
+        let version = self.exports.state_version.unwrap_or(0);
+        if version != task.state_version {
             send_command(context, &self.state, Command::DeclareStateVersion(version))?;
         }
         send_command(

@@ -227,9 +227,7 @@ impl TestCell {
             host::run_entry_point(|| hook(source, self.state_version));
         }
         host::call_host(|transaction| {
-            self.cell_type
-                .state_version
-                .inspect(|&version| transaction.declare_state_version(version));
+            transaction.declare_state_version(self.cell_type.state_version.unwrap_or(0));
             transaction.begin_method(method.is_read_only);
             Ok(())
         });

@@ -101,7 +101,8 @@ async fn state_is_converted_once_on_every_site() {
     source.run_command("backup site.backup").unwrap();
     // Code without a hook leaves the state in the later format.
     for code in [LITERS.to_owned(), create_milliliter_source()] {
-        source.deploy_script("tank", &code);
+        source.write_file("tank.js", code);
+        source.run_command("deploy tank.js --type tank --force").unwrap();
         assert_eq!(call_method(&source, "converted/get", "null"), 1800);
     }
 

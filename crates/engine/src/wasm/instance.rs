@@ -113,7 +113,7 @@ impl WasmInstance {
             None => {}
         }
         let transaction = self.store.data_mut().transaction_mut();
-        self.state_version.inspect(|&version| transaction.declare_state_version(version));
+        transaction.declare_state_version(self.state_version.unwrap_or(0));
         transaction.begin_method(is_read_only);
         entry_point.call(&mut self.store, payload_length)
     }
