@@ -33,6 +33,7 @@ build:
 	cargo build --workspace --lib --bins --tests
 
 previous-releases: build
+	nice scripts/build-next-version
 	nice scripts/build-previous-release e16c1e6
 	nice scripts/build-previous-release 83e167f
 

@@ -146,11 +146,17 @@ def test_a_finalized_swarm_excludes_the_previous_release_and_keeps_its_version(s
     load.verify_counts()
 
 
+def select_next_release(patch):
+    """Makes commands and new swarms use the next release."""
+    for module in ["dev_cluster", "support"]:
+        patch.setattr(f"{module}.BINARY", NEXT_RELEASE[0])
+
+
 def test_a_backup_has_the_format_of_the_cluster_version(start_swarm, monkeypatch):
     swarm, _, load = start_upgraded_swarm(start_swarm)
     paths = [swarm.directory / name for name in ["before.backup", "after.backup"]]
     with monkeypatch.context() as patch:
-        patch.setenv("CELLSWARM_TEST_NEXT_VERSION", "1")
+        select_next_release(patch)
         swarm.run_command("backup", paths[0])
         swarm.run_command("upgrade finalize")
         with load.run_clients():
@@ -168,7 +174,7 @@ def test_a_backup_has_the_format_of_the_cluster_version(start_swarm, monkeypatch
     with pytest.raises(RuntimeError, match="its format version is 6"):
         previous_swarm.run_command("restore", paths[1])
     with monkeypatch.context() as patch, pytest.raises(RuntimeError, match="later cluster version"):
-        patch.setenv("CELLSWARM_TEST_NEXT_VERSION", "1")
+        select_next_release(patch)
         previous_swarm.run_command("restore", paths[1])
     previous_swarm.run_command("restore", paths[0])
 

@@ -4,13 +4,14 @@ import contextlib
 import os
 import signal
 import threading
+from pathlib import Path
 
 from fault_swarm import is_running
 from support import wait_until
 
 CURRENT_RELEASE = [os.environ["CELLSWARM_BINARY"]]
-# Only a build with debug assertions has this version: see crates/types/src/version/next.rs.
-NEXT_RELEASE = ["env", "CELLSWARM_TEST_NEXT_VERSION=1", *CURRENT_RELEASE]
+# scripts/build-next-version builds it: see crates/types/src/version/next.rs.
+NEXT_RELEASE = [str(Path(CURRENT_RELEASE[0]).parents[1] / "next-version/debug/cellswarm")]
 
 
 @contextlib.contextmanager

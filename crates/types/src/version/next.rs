@@ -1,8 +1,7 @@
 //! A cluster version that exists only to test upgrades. It changes every kind of format.
 //!
-//! A process supports it if [`VARIABLE`] is set. Any other process cannot read what it writes, like
-//! an earlier release. Without debug assertions [`is_enabled`] is the constant `false`, so a release
-//! build contains none of this.
+//! Only a build with the Cargo feature `next-version` supports it. Any other build contains none of
+//! this, and cannot read what it writes, like an earlier release.
 //!
 //! Each `encode` function takes the version to write. Each `decode` function reads both versions,
 //! which it tells apart by a tag and never by a failed attempt.
@@ -12,23 +11,17 @@ use std::borrow::Cow;
 use super::{ClusterVersion, MAX_CLUSTER_VERSION};
 use crate::CellId;
 
-pub const VARIABLE: &str = "CELLSWARM_TEST_NEXT_VERSION";
 /// Starts no message of the previous version.
 const MESSAGE_TAG: &[u8] = &[0x80];
 /// Is no valid varint, so the previous version panics at such an entry.
 const ENTRY_TAG: &[u8] = &[0xff; 11];
 
-#[cfg(debug_assertions)]
-pub fn is_enabled() -> bool {
-    static IS_ENABLED: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os(VARIABLE).is_some());
-    *IS_ENABLED
-}
+#[cfg(all(feature = "next-version", not(debug_assertions)))]
+compile_error!("the feature `next-version` is only for tests, and needs debug assertions");
 
-#[cfg(not(debug_assertions))]
 #[inline(always)]
 pub const fn is_enabled() -> bool {
-    false
+    cfg!(feature = "next-version")
 }
 
 #[inline(always)]
