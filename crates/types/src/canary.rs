@@ -92,7 +92,7 @@ mod tests {
         assert!(small.iter().all(|index| large.contains(index)));
         assert_eq!(list_selected("pump", 1), small);
         // Two releases must select the same cells during a rolling upgrade.
-        assert_eq!(small[..3], [0, 0, 0]);
+        assert_eq!(small[..3], [105, 172, 261]);
     }
 
     #[test]

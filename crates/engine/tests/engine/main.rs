@@ -1,5 +1,6 @@
 //! Tests of the engine with Wasm modules.
 
+mod canaries;
 mod examples;
 mod isolation;
 mod messages;
