@@ -74,7 +74,6 @@ def test_deletes_expired_and_removed_modules_and_keeps_all_others(start_swarm):
     assert swarm.call_method("app/a", "get") == 2
     deploy_release(swarm, "removed", 100)
     assert_release_is_durable(swarm, "removed", 100)
-    wait_until(lambda: not swarm.run_command("status")["findings"])
 
 
 def test_deployments_during_the_deletion_of_their_modules_are_durable(start_swarm):

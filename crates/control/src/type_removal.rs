@@ -11,6 +11,9 @@ use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifie
 use crate::deployments::{History, format_deployment_key};
 use crate::{CatalogEntries, Control, Deadline, ROUTE_PREFIX};
 
+/// Holds the module hashes of a type whose removal may still be undone, which keeps those modules.
+pub(crate) const PENDING_REMOVAL_PREFIX: &str = "pending-removal/";
+
 fn format_removal_key(type_name: &str) -> String {
     format!("removed-type/{type_name}")
 }
@@ -58,6 +61,7 @@ impl Control {
         deadline: Deadline,
     ) -> Result<RemovedType, CellError> {
         self.check_type_removal(type_name, deadline).await?;
+        let pending_key = format!("{PENDING_REMOVAL_PREFIX}{type_name}");
         let remove_history = |entries: &mut CatalogEntries| {
             entries.require_changeable_types()?;
             require_no_routes(entries, type_name)?;
@@ -66,24 +70,32 @@ impl Control {
                 entries.remove(&format_deployment_key(deployment));
                 entries.insert(&format_removal_key(type_name), &deployment.deployment);
             }
+            if !history.is_empty() {
+                let hashes = Vec::from_iter(history.iter().map(|info| &info.module_hash));
+                entries.insert(&pending_key, &hashes);
+            }
             Ok((history, get_removed_deployment(entries, type_name)))
         };
         let (history, last_deployment) = self.update_catalog(deadline, remove_history).await?.value;
         // A call may have created a cell before its node learned of the removal.
-        if let Err(error) = self.require_no_cells(type_name, deadline).await {
-            let restore_history = |entries: &mut CatalogEntries| {
-                if History::read(entries, type_name).deployments.is_empty()
-                    && get_removed_deployment(entries, type_name) == last_deployment
-                {
-                    for deployment in &history {
-                        entries.insert(&format_deployment_key(deployment), deployment);
-                    }
+        let check_result = self.require_no_cells(type_name, deadline).await;
+        let end_removal = |entries: &mut CatalogEntries| {
+            if get_removed_deployment(entries, type_name) != last_deployment {
+                return Ok(());
+            }
+            if check_result.is_err()
+                && entries.contains(&pending_key)
+                && History::read(entries, type_name).deployments.is_empty()
+            {
+                for deployment in &history {
+                    entries.insert(&format_deployment_key(deployment), deployment);
                 }
-                Ok(())
-            };
-            self.update_catalog(deadline, restore_history).await?;
-            return Err(error);
-        }
+            }
+            entries.remove(&pending_key);
+            Ok(())
+        };
+        self.update_catalog(deadline, end_removal).await?;
+        check_result?;
         tracing::info!(type_name, last_deployment, "removed a type");
         Ok(RemovedType { type_name: type_name.to_owned(), last_deployment })
     }

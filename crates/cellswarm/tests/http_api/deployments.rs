@@ -148,6 +148,50 @@ async fn restores_corrupt_module_and_catalog_files_from_system_cells() {
 }
 
 /// Returns the indexes of the nodes on which placement puts `cell_name`.
+/// The deployment waits for its second chunk, while the swarm deletes the first as unused.
+#[tokio::test]
+async fn stores_a_module_again_that_was_deleted_during_its_deployment() {
+    let swarm = Swarm::start(5).await;
+    let catalog_targets = list_target_indexes(&swarm, "$catalog/main");
+    let is_available =
+        |targets: &[usize], paused: &[usize]| !paused.iter().all(|index| targets.contains(index));
+    let find_placement = |release| {
+        let source = format!("{} // {}", create_script(release), "x".repeat(150_000));
+        let hash = cellswarm_control::ModuleId::compute(source.as_bytes()).format_hash();
+        let [first, second] =
+            [0, 1].map(|index| list_target_indexes(&swarm, &format!("$module/{hash}-{index}")));
+        let paused = [second[0], second[1]];
+        (!paused.contains(&0)
+            && is_available(&first, &paused)
+            && is_available(&catalog_targets, &paused))
+        .then_some((source, hash, paused))
+    };
+    let (source, hash, paused) = (0..1000).find_map(find_placement).unwrap();
+    swarm.deploy_script("app", &source);
+    swarm.run_command("deployment remove --type app").unwrap();
+
+    let nodes = &swarm.cluster.nodes;
+    paused.iter().for_each(|&index| nodes[index].send_signal(Signal::STOP).unwrap());
+    swarm.write_file("module.js", &source);
+    let request = swarm.build_request(0, "PUT /v1/types/app").with_body("@module.js");
+    let deployment = std::thread::spawn(|| request.with_header("Cell-Timeout-Ms: 60000").send());
+    let deleted_chunk = format!("chunk=$module/{hash}-0");
+    let mut logs =
+        nodes.iter().cycle().map(|node| std::fs::read_to_string(node.log_path()).unwrap());
+    while !logs.next().unwrap().contains(&deleted_chunk) {
+        assert!(!deployment.is_finished(), "the deployment ended before the deletion");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    paused.iter().for_each(|&index| nodes[index].send_signal(Signal::CONT).unwrap());
+    deployment.join().unwrap().expect_json();
+
+    for node in nodes {
+        let path = node.data_directory().join(format!("module-{hash}.dat"));
+        wait_until(|| std::fs::remove_file(&path).is_ok());
+    }
+    assert!(swarm.build_request(0, "GET /v1/modules/app").send().body == source);
+}
+
 fn list_target_indexes(swarm: &Swarm, cell_name: &str) -> Vec<usize> {
     let members = swarm.cluster.nodes.iter().zip(0..).map(|(node, index)| PlacementMember {
         name: node.options.name.clone(),

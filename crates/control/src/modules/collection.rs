@@ -30,6 +30,7 @@ use tokio::time::{sleep, timeout};
 use super::ModuleId;
 use super::fetch::CHUNK_KEY;
 use crate::deployments::DEPLOYMENT_PREFIX;
+use crate::type_removal::PENDING_REMOVAL_PREFIX;
 use crate::{CatalogEntries, Control, Deadline};
 
 const COUNT_KEY: &str = "module-collections";
@@ -52,7 +53,9 @@ impl CatalogEntries {
 
     fn list_module_hashes(&self) -> BTreeSet<String> {
         let deployments = self.scan_prefix::<DeploymentInfo>(DEPLOYMENT_PREFIX);
-        deployments.map(|(_, deployment)| deployment.module_hash).collect()
+        let removals = self.scan_prefix::<Vec<String>>(PENDING_REMOVAL_PREFIX);
+        let hashes = deployments.map(|(_, deployment)| deployment.module_hash);
+        hashes.chain(removals.flat_map(|(_, hashes)| hashes)).collect()
     }
 }
 
@@ -225,6 +228,10 @@ mod tests {
         entries.insert(&format_deployment_key(&deployment), &deployment);
         assert!(condemn_chunks(&mut entries, &chunks).is_empty());
         assert!(written.accepts_catalog(&entries) && retained.accepts_catalog(&entries));
+
+        let mut removing = CatalogEntries::default();
+        removing.insert(&format!("{PENDING_REMOVAL_PREFIX}kv"), &["ab"]);
+        assert!(condemn_chunks(&mut removing, &chunks).is_empty());
 
         entries.remove(&format_deployment_key(&deployment));
         assert!(written.accepts_catalog(&entries) && !retained.accepts_catalog(&entries));
