@@ -67,8 +67,8 @@ def test_deletes_expired_and_removed_modules_and_keeps_all_others(start_swarm):
     wait_until(lambda: count_deletions(swarm, 1) + count_deletions(swarm, 100) == 4)
     wait_until(lambda: count_dormant_replicas(swarm) == 4 * len(swarm.nodes))
     assert not any(count_deletions(swarm, release) for release in [0, *range(2, 12)])
-    wait_until(lambda: not any(list_files(swarm, release) for release in [*range(1, 11), 100]))
-    assert len(list_files(swarm, 11)) == len(list_files(swarm, 0)) == len(swarm.nodes)
+    wait_until(lambda: not any(list_files(swarm, release) for release in [*range(1, 10), 100]))
+    assert [len(list_files(swarm, release)) for release in [0, 10, 11]] == [len(swarm.nodes)] * 3
 
     swarm.run_command("deployment rollback --type app --to 3")
     assert swarm.call_method("app/a", "get") == 2

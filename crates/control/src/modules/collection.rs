@@ -29,7 +29,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ModuleId;
 use super::fetch::CHUNK_KEY;
-use crate::deployments::DEPLOYMENT_PREFIX;
+use crate::deployments::{DEPLOYMENT_PREFIX, History};
 use crate::type_removal::PENDING_REMOVAL_PREFIX;
 use crate::{CatalogEntries, Control, Deadline};
 
@@ -138,10 +138,16 @@ impl Control {
         }
     }
 
+    /// Also keeps the module that `deployment rollback` restores, which then needs no module cell.
     pub(super) async fn remove_unused_files(&self) {
         let catalog = self.get_catalog();
         let mut retained =
             Vec::from_iter(catalog.list_active_deployments().map(ModuleId::from_deployment));
+        for type_name in catalog.types.keys() {
+            let history = History::read(&catalog.entries, type_name).deployments;
+            let previous = history.iter().filter(|info| info.canary.is_none()).nth_back(1);
+            retained.extend(previous.map(ModuleId::from_deployment));
+        }
         retained.extend(self.list_pending_modules(&retained));
         if let Err(error) = self.modules.files.remove_modules_except(retained).await {
             tracing::debug!(%error, "cannot remove unused modules");

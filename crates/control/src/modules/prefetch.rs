@@ -78,10 +78,11 @@ impl Control {
         self.load_module_from(request.module, stream::iter([source]).boxed()).await.map(drop)
     }
 
-    /// Returns the prefetched modules that may still be deployed, apart from the `active` ones.
-    pub(super) fn list_pending_modules(&self, active: &[ModuleId]) -> Vec<ModuleId> {
+    /// Returns the prefetched modules that may still be deployed, apart from the `committed` ones.
+    pub(super) fn list_pending_modules(&self, committed: &[ModuleId]) -> Vec<ModuleId> {
         let mut prefetched = self.modules.prefetched.lock();
-        prefetched.retain(|(id, time)| !active.contains(id) && time.elapsed() < MAX_PREFETCH_AGE);
+        prefetched
+            .retain(|(id, time)| !committed.contains(id) && time.elapsed() < MAX_PREFETCH_AGE);
         prefetched.iter().map(|&(id, _)| id).collect()
     }
 
