@@ -127,6 +127,16 @@ def test_each_cell_has_the_methods_of_its_own_deployment(swarm, connect_device):
     assert swarm.send_request("POST", "/v1/cells/bed/new/added")[0] == 404
 
 
+def test_private_methods_and_causes_follow_the_deployment_of_each_cell(swarm):
+    swarm.deploy_source("bed", "export default { stop() {}, getCause: () => null };")
+    source = """export const privateMethods = ["stop"];
+    export default { stop() {}, getCause: (cell) => cell.message.causeId };"""
+    swarm.deploy_source("bed", source, "--cells bed/new")
+    for name, status in [("old", 200), ("new", 404)]:
+        assert swarm.send_request("POST", f"/v1/cells/bed/{name}/stop")[0] == status
+        assert bool(swarm.call_method(f"bed/{name}", "getCause")) == (name == "new")
+
+
 def test_runs_and_errors_are_counted_by_deployment(swarm):
     deploy_release(swarm, "a")
     swarm.send_request("POST", "/v1/cells/bed/new/fail")
