@@ -13,6 +13,13 @@ export default {
   switchOn(cell, options) {
     cell.emitText("relay", "ON", options);
   },
+  replyLater(cell, { delayMs, expiresInMs }) {
+    const id = cell.deferReply({ expiresInMs });
+    cell.setTimer(id, { delayMs, method: "answer", payload: id });
+  },
+  answer(cell, id) {
+    cell.reply(id, "answered");
+  },
   fail() {
     throw new Error("tank is empty");
   },

@@ -156,6 +156,14 @@ interface Cell {
    */
   recordSample(name: string, sample: number): void;
   deleteSeries(name: string): void;
+  /**
+   * Makes the caller wait until a later run passes the returned ID to `reply`. This run commits as
+   * usual, and its return value is ignored. After `expiresInMs`, by default 60,000, the caller gets
+   * `reply_expired`. Only a call can defer: see `message.kind`.
+   */
+  deferReply(options?: { expiresInMs?: number }): string;
+  /** Answers a deferred call. Does nothing if that has been answered or has expired. */
+  reply(id: string, value?: unknown): void;
   /** Appends a line to the cell's log, as `console.log` does. */
   log(...values: unknown[]): void;
 }

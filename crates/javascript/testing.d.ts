@@ -39,7 +39,7 @@ declare module "cellswarm:test" {
     /** `path` is a script or Wasm module, relative to the test file. `name` is `TYPE/NAME`. */
     constructor(path: string, name?: string);
     readonly name: string;
-    /** Returns the reply. Throws `CODE: MESSAGE` if the run fails. The default `caller` is "test". */
+    /** Returns the reply, or `undefined` if it is deferred. Throws `CODE: MESSAGE` if the run fails. The default `caller` is "test". */
     call(method: string, payload?: unknown, options?: { caller?: string }): any;
     /** Advances the clock, and runs the timers that become due. Throws if one of them fails. */
     advanceTime(durationMs: number): void;
@@ -64,6 +64,8 @@ declare module "cellswarm:test" {
     takeEvents(): RecordedEvent[];
     takeSends(): RecordedSend[];
     takeLogLines(): string[];
+    /** The outcomes of deferred calls. The only `error` is `reply_expired`. */
+    takeReplies(): { method: string; reply?: any; error?: string }[];
     /**
      * Delivers the recorded sends to `destinations`, and runs their `onReply` or `onError`. A send fails
      * with `expired` if this cell's clock has advanced by its `expiresInMs`. Sends count toward

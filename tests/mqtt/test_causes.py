@@ -1,4 +1,4 @@
-"""The cause and the time of arrival of a publish."""
+"""The cause and the time of arrival of a publish, and its deferred reply."""
 
 import json
 import time
@@ -12,6 +12,7 @@ export default {
     cell.state.put("runs", [...this.list(cell), { ...cell.message, ranAt: Date.now() }]);
     cell.emit("reading", cell.message);
   },
+  ask(cell) { cell.state.put("runs", [...this.list(cell), cell.deferReply()]); },
   stop(cell) { cell.state.delete("runs"); },
   list: (cell) => cell.state.get("runs") ?? [],
 };"""
@@ -49,3 +50,12 @@ def test_queued_readings_keep_their_times_of_arrival(swarm, connect_device, name
     assert first["ranAt"] >= last["receivedAt"]
     interval = (last["receivedAt"] - first["receivedAt"]) / 1000
     assert interval == pytest.approx(send_times[-1] - send_times[0], abs=0.8)
+
+
+@pytest.mark.parametrize("qos", [1, 2])
+def test_deferring_publish_is_acknowledged_at_its_commit(swarm, connect_device, name, qos):
+    device = connect_device()
+    for sequence in [1, 1, 2]:
+        topic = f"cells/probe/{name}/ask/sensor/{sequence}"
+        assert not device.publish_message(topic, "1", qos).is_failure
+    assert len(swarm.call_method(f"probe/{name}", "list")) == 2

@@ -312,3 +312,9 @@ def test_reads_the_history_of_a_series(client):
     [sample] = history.samples
     assert (sample.minimum, sample.mean, sample.maximum, sample.count) == (1, 3, 6, 3)
     assert client.read_history("counter/sampled &", "amount", until="1h").samples == []
+
+
+def test_waits_for_a_deferred_reply(client):
+    assert client.call("counter/deferring", "replyLater", {"delayMs": 300}) == "answered"
+    with pytest.raises(cellswarm.ReplyExpiredError):
+        client.call("counter/deferring", "replyLater", {"delayMs": 60_000, "expiresInMs": 100})

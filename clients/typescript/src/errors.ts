@@ -35,6 +35,8 @@ export class HandlerError extends CellswarmError {}
 export class SequenceError extends CellswarmError {}
 /** The cell handled the message once. Its reply, or its handler error, is no longer stored. */
 export class AlreadyAppliedError extends CellswarmError {}
+/** The call took effect, and the cell did not give its deferred reply in time. */
+export class ReplyExpiredError extends AlreadyAppliedError {}
 /** The message succeeded, but its reply is not JSON. */
 export class InvalidReplyError extends CellswarmError {}
 /** Every attempt was refused for lack of capacity. */
@@ -70,6 +72,7 @@ const CLASS_BY_CODE: Partial<Record<string, typeof CellswarmError>> = {
   sequence_expired: SequenceError,
   too_many_senders: SequenceError,
   already_applied: AlreadyAppliedError,
+  reply_expired: ReplyExpiredError,
   overloaded: OverloadedError,
   unavailable: UnavailableError,
 };

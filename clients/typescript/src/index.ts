@@ -9,6 +9,7 @@ export {
   NotFoundError,
   OutcomeUnknownError,
   OverloadedError,
+  ReplyExpiredError,
   SequenceError,
   UnavailableError,
 } from "./errors.js";

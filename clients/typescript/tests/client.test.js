@@ -60,6 +60,15 @@ test("reads the history of a series", async () => {
   await assert.rejects(client.readHistory("counter/sampled &", "total"), cellswarm.NotFoundError);
 });
 
+test("waits for a deferred reply", async () => {
+  const callMethod = (options) => client.call("counter/deferring", "replyLater", options);
+  assert.equal(await callMethod({ delayMs: 300 }), "answered");
+  await assert.rejects(
+    callMethod({ delayMs: 60_000, expiresInMs: 100 }),
+    cellswarm.ReplyExpiredError,
+  );
+});
+
 test("concurrent calls each take effect once", async () => {
   const expected = Array.from({ length: 40 }, (_, index) => index + 1);
   const totals = await Promise.all(expected.map(() => client.call("counter/bed 1?#%é", "add", 1)));

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use cellswarm_types::{CellError, ErrorCode};
 
-/// A write that fails with any variant except `OutcomeUnknown`, `InvalidReply` and the code
-/// `already_applied` has not changed the cell's state and never will.
+/// A write that fails with any variant except `OutcomeUnknown`, `InvalidReply` and the codes
+/// `already_applied` and `reply_expired` has not changed the cell's state and never will.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ClientError {
     #[error("{0}")]
@@ -63,7 +63,12 @@ impl ClientError {
         use ErrorCode::*;
         matches!(
             self.get_code(),
-            HandlerError | HandlerTrapped | StateTooLarge | AlreadyApplied | SequenceReused
+            HandlerError
+                | HandlerTrapped
+                | StateTooLarge
+                | AlreadyApplied
+                | ReplyExpired
+                | SequenceReused
         ) || matches!(self, Self::Rejected(error) if error.is_duplicate)
     }
 }

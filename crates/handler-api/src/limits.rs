@@ -30,7 +30,7 @@ pub(crate) fn check_limit(quantity: &str, value: usize, limit: usize) -> Result<
 
 /// A binding can call this before it copies `payload`.
 pub fn check_effect_payload(payload: &[u8]) -> Result<(), CellError> {
-    let quantity = "the payload length in bytes of an event, send or timer";
+    let quantity = "the payload length in bytes of an event, send, timer or deferred reply";
     check_limit(quantity, payload.len(), MAX_EFFECT_PAYLOAD_BYTES)
 }
 

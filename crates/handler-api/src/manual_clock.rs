@@ -29,6 +29,10 @@ impl ManualClock {
         &self.calendar
     }
 
+    pub fn get_elapsed_ms(&self) -> u64 {
+        self.elapsed_ms
+    }
+
     /// Returns a reading that measures the advances of this clock.
     pub fn read_elapsed_time(&self) -> ClockReading {
         ClockReading::from_timestamp(Timestamp(self.elapsed_ms.saturating_mul(1000)))

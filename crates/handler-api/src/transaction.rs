@@ -10,8 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellswarm_types::history::SeriesChange;
 use cellswarm_types::{
-    CellError, CellName, CellSend, DeploymentNumber, Effects, EmittedEvent, ErrorCode, Invocation,
-    MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES, RunOutcome, SINK_METHOD, SINK_PREFIX, StateMiss,
+    CellError, CellName, CellSend, DEFAULT_REPLY_LIFETIME_MS, Deferral, DeploymentNumber, Effects,
+    EmittedEvent, ErrorCode, Invocation, MAX_EFFECTS_PER_RUN, MAX_PAYLOAD_BYTES,
+    MAX_REPLY_LIFETIME_MS, MessageKind, ReplyId, RunOutcome, SINK_METHOD, SINK_PREFIX, StateMiss,
     StateVersion, TimerSchedule, TimerSetting, validate_identifier,
 };
 
@@ -238,6 +239,38 @@ impl Transaction {
         Ok(())
     }
 
+    /// Leaves the reply of this call to a later run, which passes the result to [`Self::give_reply`].
+    pub fn defer_reply(&mut self, lifetime_ms: Option<u64>) -> Result<ReplyId, CellError> {
+        self.check_writable("defer its reply")?;
+        let Invocation { message, cell, method, random_seed, calendar, .. } = &self.invocation;
+        if message.kind != MessageKind::Call {
+            return Err(ErrorCode::HandlerError.with_message(format!(
+                "method {method} cannot defer its reply, because it runs for a send, a timer or a \
+                 callback; only a call can, so check the kind of the cell's message"
+            )));
+        }
+        let lifetime_ms = lifetime_ms.unwrap_or(DEFAULT_REPLY_LIFETIME_MS);
+        if !(1..=MAX_REPLY_LIFETIME_MS).contains(&lifetime_ms) {
+            return Err(ErrorCode::HandlerError.with_message(format!(
+                "the expiry of a deferred reply is {lifetime_ms} ms; it must be 1 to {MAX_REPLY_LIFETIME_MS}"
+            )));
+        }
+        let id = ReplyId::from_run(cell.as_str(), *random_seed, calendar.unix_ms);
+        self.effects.deferral = Some(Deferral { id, lifetime_ms });
+        Ok(id)
+    }
+
+    /// Answers the call whose [`ReplyId`] has the text `id`, if that is still pending.
+    pub fn give_reply(&mut self, id: &str, reply: Bytes) -> Result<(), CellError> {
+        self.check_writable("give a deferred reply")?;
+        let id = id.parse().map_err(convert_to_handler_error)?;
+        let count = self.effects.deferred_replies.len() + 1;
+        check_limit("the count of deferred replies", count, MAX_EFFECTS_PER_RUN)?;
+        self.reserve_payload(&reply)?;
+        self.effects.deferred_replies.push((id, reply));
+        Ok(())
+    }
+
     /// Returns the error for a type that does not define the invoked method.
     pub fn create_unknown_method_error(&self) -> CellError {
         ErrorCode::UnknownMethod.with_message(format!(
@@ -287,6 +320,13 @@ impl Transaction {
                     own < self.invocation.state_version && !self.state.has_writes()
                 });
                 self.state.take_writes(&mut self.effects, has_successor);
+                let Effects { reply, deferral, deferred_replies, .. } = &mut self.effects;
+                // A run that answers its own call has not deferred it.
+                if let Some(Deferral { id, .. }) = *deferral
+                    && let Some((_, own)) = deferred_replies.iter().find(|(other, _)| *other == id)
+                {
+                    (*reply, *deferral) = (own.clone(), None);
+                }
                 Ok(self.effects)
             }
             Err(error) => Err(error.code.with_message(truncate_text(&error.message))),
@@ -332,7 +372,8 @@ impl Transaction {
     fn reserve_payload(&mut self, payload: &[u8]) -> Result<(), CellError> {
         check_effect_payload(payload)?;
         self.effect_bytes += payload.len();
-        let quantity = "the total payload length in bytes of events, sends and timers";
+        let quantity =
+            "the total payload length in bytes of events, sends, timers and deferred replies";
         check_limit(quantity, self.effect_bytes, MAX_TOTAL_EFFECT_BYTES)
     }
 }

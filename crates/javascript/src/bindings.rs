@@ -335,6 +335,14 @@ fn define_effect_functions<'js>(
         fn cancelTimer(name: String) {
             send_command(context, state, Command::CancelTimer(&name))
         }
+        fn deferReply(lifetime_ms: Option<u64>) {
+            call_host(context, state, |transaction| transaction.defer_reply(lifetime_ms))
+        }
+        fn giveReply(id: String, reply: Value<'js>) {
+            let reply =
+                encode_json(state, &RawValue::from_value(&reply), format_args!("reply"))?.into();
+            send_command(context, state, Command::GiveReply { id: &id, reply })
+        }
         fn recordSample(name: String, sample: Value<'js>) {
             let Some(number) = sample.as_number() else {
                 let actual = format_value(&sample)?;

@@ -13,7 +13,7 @@ use cellswarm_engine::script::protocol::{
 };
 use cellswarm_handler_api::{RandomSequence, encode_message};
 use cellswarm_types::{
-    CalendarTime, CellError, ContentId, ErrorCode, KeyState, MessageContext, codec,
+    CalendarTime, CellError, ContentId, ErrorCode, KeyState, MessageContext, ReplyId, codec,
 };
 use serde::de::DeserializeOwned;
 
@@ -164,6 +164,11 @@ impl RemoteTransaction {
             self.send_command(Command::StartTracking)?;
         }
         Ok(encode_message(&mut self.message, &self.cell, self.random_seed, self.calendar.unix_ms))
+    }
+
+    pub fn defer_reply(&mut self, lifetime_ms: Option<u64>) -> Result<String, CellError> {
+        self.send_command(Command::DeferReply { lifetime_ms })?;
+        Ok(ReplyId::from_run(&self.cell, self.random_seed, self.calendar.unix_ms).to_string())
     }
 
     /// Also returns the state that the run leaves. If that is unknown, no run may inherit it.

@@ -1,5 +1,7 @@
 //! The API through which a method reads and changes its cell.
 
+use std::time::Duration;
+
 use crate::{
     Decode, Encode, Error, EventOptions, LocalTime, Message, Result, SendOptions, Timer, host,
 };
@@ -120,6 +122,18 @@ impl Cell {
         options: SendOptions,
     ) {
         host::send_message(destination, method, &payload.encode(), options);
+    }
+
+    /// Makes the caller wait until a later run passes the returned ID to [`Self::reply`]. This run
+    /// commits as usual, and its result is ignored. After `expiry`, by default a minute, the caller
+    /// gets `reply_expired`. Only a [call](crate::MessageKind::Call) can defer.
+    pub fn defer_reply(&mut self, expiry: Option<Duration>) -> String {
+        host::defer_reply(expiry.map(|expiry| expiry.as_millis().min(i64::MAX as u128) as u64))
+    }
+
+    /// Answers a deferred call. Does nothing if that has been answered or has expired.
+    pub fn reply(&mut self, id: &str, reply: &(impl Encode + ?Sized)) {
+        host::give_reply(id, &reply.encode());
     }
 
     /// Sets the durable timer `name`, replacing any timer with that name.

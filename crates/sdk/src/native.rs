@@ -155,3 +155,11 @@ pub fn write_log(line: &str) {
 pub fn set_reply(reply: &[u8]) {
     call_host(|transaction| transaction.set_reply(reply));
 }
+
+pub fn defer_reply(expires_in_ms: Option<u64>) -> String {
+    call_host(|transaction| transaction.defer_reply(expires_in_ms)).to_string()
+}
+
+pub fn give_reply(id: &str, reply: &[u8]) {
+    call_host(|transaction| transaction.give_reply(id, reply.to_vec().into()));
+}

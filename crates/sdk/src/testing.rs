@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_handler_api::limits::DEFAULT_MAX_STATE_BYTES;
-use cellswarm_handler_api::{ManualClock, ManualOutbox, Transaction};
+use cellswarm_handler_api::{ManualClock, ManualOutbox, ManualReplies, Transaction};
 pub use cellswarm_types::history::Bucket;
 pub use cellswarm_types::{CalendarTime, CellError, ErrorCode, RunKind};
 use cellswarm_types::{
@@ -37,6 +37,7 @@ pub struct TestCell {
     state: Table,
     clock: ManualClock,
     outbox: ManualOutbox,
+    replies: ManualReplies,
     run_count: u64,
     events: Vec<(String, Value)>,
     sends: Vec<SentMessage>,
@@ -55,6 +56,7 @@ impl TestCell {
             state: Table::default(),
             clock: ManualClock::default(),
             outbox: ManualOutbox::default(),
+            replies: ManualReplies::default(),
             run_count: 0,
             events: Vec::new(),
             sends: Vec::new(),
@@ -62,7 +64,7 @@ impl TestCell {
         }
     }
 
-    /// Runs `method`, and commits its effects if it succeeds.
+    /// Runs `method`, and commits its effects if it succeeds. A deferred reply is null here.
     pub fn call(
         &mut self,
         method: &str,
@@ -132,8 +134,10 @@ impl TestCell {
         let outcome = host::run_transaction(transaction, || self.run_method(definition, payload));
         self.log_lines.extend(outcome.log_lines);
         let effects = outcome.result?;
-        let reply = convert_to_value(&effects.reply);
+        let reply =
+            effects.deferral.map_or_else(|| convert_to_value(&effects.reply), |_| Value::Null);
         if !is_read_only {
+            self.replies.check_capacity(&effects, self.clock.get_elapsed_ms())?;
             self.clock.check_series_changes(&effects.series_changes)?;
             self.outbox.add_sends(
                 &self.clock.read_elapsed_time(),
@@ -141,6 +145,7 @@ impl TestCell {
                 (method, kind),
                 &effects,
             )?;
+            self.replies.apply_effects(method, &effects, self.clock.get_elapsed_ms());
             self.commit_effects(effects, outcome.cause);
         }
         Ok(reply)
@@ -198,6 +203,7 @@ impl TestCell {
     pub fn delete_cell(&mut self) {
         (self.state, self.state_deployment, self.state_version) = Default::default();
         self.clock.apply_deletion();
+        self.replies.expire_replies(u64::MAX);
     }
 
     /// Removes and returns the name and payload of each committed event.
@@ -209,6 +215,14 @@ impl TestCell {
     pub fn take_sends(&mut self) -> Vec<SentMessage> {
         self.outbox.clear_sends();
         take(&mut self.sends)
+    }
+
+    /// Removes and returns the method and the outcome of each deferred call that has ended.
+    pub fn take_replies(&mut self) -> Vec<(String, Result<Value, CellError>)> {
+        let outcomes = self.replies.take_outcomes(self.clock.get_elapsed_ms()).into_iter();
+        outcomes
+            .map(|(method, result)| (method, result.map(|reply| convert_to_value(&reply))))
+            .collect()
     }
 
     pub fn take_log_lines(&mut self) -> Vec<String> {

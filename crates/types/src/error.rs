@@ -53,6 +53,7 @@ define_error_codes! {
     NodeFull = ("node_full", 507),
     SinkRefused = ("sink_refused", 502),
     OutcomeUnknown = ("outcome_unknown", 504),
+    ReplyExpired = ("reply_expired", 409),
 }
 
 impl ErrorCode {

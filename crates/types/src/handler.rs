@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::SeriesChange;
 use crate::{
-    CalendarTime, Cause, CellError, CellName, ContentId, DeploymentNumber, ErrorCode, KeyRange,
-    MessageContext, SwarmTime, Table,
+    CalendarTime, Cause, CellError, CellName, ContentId, Deferral, DeploymentNumber, ErrorCode,
+    KeyRange, MessageContext, ReplyId, SwarmTime, Table,
 };
 
 /// The size limit of a message payload and of a reply.
@@ -202,6 +202,7 @@ impl RunOutcome {
                 .chain(effects.range_writes.iter().map(|write| write.key.len() + write.data.len()))
                 .chain(effects.sends.iter().map(|send| send.payload.len()))
                 .chain(effects.series_changes.iter().map(|_| 0))
+                .chain(effects.deferred_replies.iter().map(|(_, reply)| reply.len()))
                 .chain(settings.map(|setting| setting.map_or(0, |setting| setting.payload.len())));
             lengths.fold(effects.reply.len(), |sum, length| sum + ITEM_BYTES + length)
         });
@@ -228,6 +229,10 @@ pub struct Effects {
     pub timers: Vec<(String, Option<TimerSetting>)>,
     /// Applied in order.
     pub series_changes: Vec<SeriesChange>,
+    /// If present, a later run answers the call, and `reply` is not used.
+    pub deferral: Option<Deferral>,
+    /// The replies to earlier calls.
+    pub deferred_replies: Vec<(ReplyId, Bytes)>,
 }
 
 impl Effects {

@@ -21,6 +21,12 @@ impl MessageId {
     pub fn new(sender: SenderId, sequence: u64) -> Self {
         Self { sender, sequence, since: None, retry_window: None, kind: SenderKind::Client }
     }
+
+    /// Ignores the fields that may differ between attempts.
+    pub fn is_same_message(&self, other: &Self) -> bool {
+        (self.sender, self.sequence) == (other.sender, other.sequence)
+            && std::mem::discriminant(&self.kind) == std::mem::discriminant(&other.kind)
+    }
 }
 
 /// Each kind has its own space of [`SenderId`]s, and no client protocol can select the kind.

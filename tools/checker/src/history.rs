@@ -102,6 +102,10 @@ impl Outcome {
     pub fn from_result(command: &Command, result: &CellResult) -> Self {
         let response = match result {
             Ok(response) => response,
+            // The operation of a deferred call may still follow.
+            Err(error) if error.code == ErrorCode::ReplyExpired => {
+                return Self::Error(ErrorCode::SequenceExpired);
+            }
             Err(error) => return Self::Error(error.code),
         };
         let Some(reply) = command.decode_reply(&response.body) else {

@@ -12,12 +12,14 @@ use bytes::Bytes;
 use cellswarm_types::codec::{decode, encode};
 use cellswarm_types::{
     CellName, CellSend, Effects, EmittedEvent, Engine, ErrorCode, Invocation,
-    MAX_EFFECT_PAYLOAD_BYTES, RunOutcome, RunStatus, StateMiss, Table, TimerSchedule, TimerSetting,
+    MAX_EFFECT_PAYLOAD_BYTES, MessageKind, RunOutcome, RunStatus, StateMiss, Table, TimerSchedule,
+    TimerSetting,
 };
 use serde::Deserialize;
 use serde_json::json;
 
 use crate::EngineParameters;
+use crate::deferred_replies::{defer_operation, restore_operation};
 use crate::failing_timers::{DOSE_METHOD, FailingTimers, add_dose, check_doses};
 use crate::random::Random;
 use crate::relay::{SWITCH_METHOD, switch_relay_on};
@@ -81,6 +83,7 @@ impl Engine for NativeEngine {
             return self.finish_run(invocation.run_id, RunOutcome::from_miss(1, miss), is_deferred);
         }
         let fired_timer = self.time_check.check_invocation(&mut invocation);
+        let reply_id = restore_operation(&mut invocation);
         if self.state.is_unusable.get() {
             return RunStatus::NotReady;
         }
@@ -107,13 +110,18 @@ impl Engine for NativeEngine {
             false if invocation.method == "record" && !self.has_method(&invocation) => {
                 Err(ErrorCode::UnknownMethod.with_message("the catalog is stale"))
             }
+            false if self.must_defer_reply(&invocation) => {
+                Ok(defer_operation(&mut self.random, &invocation))
+            }
             false => {
                 Ok(run_clock_method(&invocation)
                     .unwrap_or_else(|| self.compute_effects(&invocation)))
             }
         };
-        let result =
-            result.map(|effects| self.time_check.stamp_effects(&invocation, fired_timer, effects));
+        let result = result.map(|mut effects| {
+            effects.deferred_replies.extend(reply_id.map(|id| (id, effects.reply.clone())));
+            self.time_check.stamp_effects(&invocation, fired_timer, effects)
+        });
         let has_read_time = invocation.cell.type_name() == CLOCK_TYPE;
         let outcome = RunOutcome { has_read_time, ..RunOutcome::new(1, result) };
         self.finish_run(invocation.run_id, outcome, is_deferred)
@@ -127,6 +135,14 @@ impl NativeEngine {
         }
         self.deferred_outcomes.send((run_id, outcome)).expect("the process owns the receiver");
         RunStatus::Deferred
+    }
+
+    fn must_defer_reply(&mut self, invocation: &Invocation) -> bool {
+        self.parameters.defers_replies
+            && invocation.message.kind == MessageKind::Call
+            && !invocation.is_read_only
+            && invocation.cell.type_name() != CLOCK_TYPE
+            && self.random.draw_bool(0.5)
     }
 
     fn has_method(&self, invocation: &Invocation) -> bool {

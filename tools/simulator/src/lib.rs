@@ -10,6 +10,7 @@
 mod backup;
 mod clients;
 mod convergence;
+mod deferred_replies;
 mod disk;
 mod engine;
 mod failing_timers;
@@ -26,6 +27,7 @@ mod subscribers;
 mod time_check;
 mod true_clock;
 
+pub use deferred_replies::FIRST_DEFERRING_SEED;
 pub use disk::Corruption;
 pub use network::{LinkFault, LinkState, Uplink, UplinkStatistics};
 pub use node::{BoardFault, CpuCosts, Crash, Interruptions};

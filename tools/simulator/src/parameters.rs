@@ -50,6 +50,8 @@ pub struct NetworkParameters {
 pub struct EngineParameters {
     pub deferral_probability: f64,
     pub refusal_probability: f64,
+    /// If true, half of the writing calls defer their reply.
+    pub defers_replies: bool,
     /// The size of an incompressible state entry, and of the padding of some requests and replies.
     pub padding_bytes: usize,
     /// The size of a further incompressible entry, which only the first write of a cell stores.
@@ -196,6 +198,7 @@ impl Parameters {
                 refusal_probability: random.draw_element(&[0.0, 0.0, 0.2]),
                 padding_bytes: random.draw_element(&[0, 0, 0, 600, 3000, 12_000]),
                 initial_state_bytes: 0,
+                defers_replies: false,
                 row_count: 0,
                 effect_cell: None,
                 timer_delay: random

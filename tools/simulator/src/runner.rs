@@ -9,7 +9,7 @@ use std::sync::{Mutex, mpsc};
 use crate::faults::FaultSchedule;
 use crate::faults::outages::OutagePhase;
 use crate::random::Random;
-use crate::{Parameters, Simulation, Summary};
+use crate::{FIRST_DEFERRING_SEED, Parameters, Simulation, Summary};
 
 /// One in this many seeds starts with an [`OutagePhase`].
 const OUTAGE_SEED_INTERVAL: u64 = 3;
@@ -37,7 +37,9 @@ pub fn run_seed(seed: u64, mutation: Option<&'static str>) -> Result<Summary, Fa
     cellswarm_types::mutation::set_active_mutation(mutation);
     let result = catch_unwind(|| {
         let mut random = Random::new(seed);
-        let mut simulation = Simulation::new(Parameters::draw_parameters(&mut random));
+        let mut parameters = Parameters::draw_parameters(&mut random);
+        parameters.engine.defers_replies = seed >= FIRST_DEFERRING_SEED;
+        let mut simulation = Simulation::new(parameters);
         simulation.relay.is_running = true;
         if seed.is_multiple_of(OUTAGE_SEED_INTERVAL) {
             OutagePhase::new(&mut simulation, Random::new(!seed)).run_phase();

@@ -10,6 +10,7 @@ from .errors import (
     NotFoundError,
     OutcomeUnknownError,
     OverloadedError,
+    ReplyExpiredError,
     SequenceError,
     UnavailableError,
 )
@@ -38,6 +39,7 @@ __all__ = [
     "QueriedCell",
     "QueryResult",
     "Reply",
+    "ReplyExpiredError",
     "SequenceError",
     "Subscription",
     "UnavailableCell",

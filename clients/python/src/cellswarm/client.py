@@ -29,6 +29,7 @@ _QUERY_PAGE_LENGTH = 10_000
 _CONCLUSIVE_CODES = frozenset(
     [
         "already_applied",
+        "reply_expired",
         "sequence_reused",
         "handler_error",
         "handler_trapped",

@@ -41,6 +41,10 @@ class AlreadyAppliedError(CellswarmError):
     """The cell handled the message once. Its reply, or its handler error, is no longer stored."""
 
 
+class ReplyExpiredError(AlreadyAppliedError):
+    """The call took effect, and the cell did not give its deferred reply in time."""
+
+
 class InvalidReplyError(CellswarmError, ValueError):
     """The message succeeded, but its reply is not JSON."""
 
@@ -79,6 +83,7 @@ _CLASS_BY_CODE: dict[str, type[CellswarmError]] = {
     "sequence_expired": SequenceError,
     "too_many_senders": SequenceError,
     "already_applied": AlreadyAppliedError,
+    "reply_expired": ReplyExpiredError,
     "overloaded": OverloadedError,
     "unavailable": UnavailableError,
 }

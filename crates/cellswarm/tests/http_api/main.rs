@@ -5,6 +5,7 @@ mod backup;
 mod calls;
 mod causes;
 mod damaged_values;
+mod deferred_replies;
 mod deletion;
 mod deployments;
 mod doses;

@@ -204,6 +204,8 @@ impl Exchange {
             Command::StartTracking => transaction.start_tracking(),
             Command::WriteLog(line) => transaction.write_log(line),
             Command::SetReply(reply) => transaction.set_reply(reply.0)?,
+            Command::DeferReply { lifetime_ms } => _ = transaction.defer_reply(lifetime_ms)?,
+            Command::GiveReply { id, reply } => transaction.give_reply(id, reply)?,
             Command::RejectUnknownMethod => return Err(transaction.create_unknown_method_error()),
         }
         Ok(())

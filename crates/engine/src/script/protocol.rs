@@ -117,6 +117,8 @@ pub enum Command<'a> {
     StartTracking,
     WriteLog(&'a str),
     SetReply(Slice<'a>),
+    DeferReply { lifetime_ms: Option<u64> },
+    GiveReply { id: &'a str, reply: Bytes },
     RejectUnknownMethod,
 }
 

@@ -206,6 +206,13 @@ fn define_run_imports(linker: &mut Linker<HostState>) -> Result<(), LinkerError>
         fn set_reply(reply: u64) {
             transaction.set_reply(memory.read_bytes(reply)?)
         }
+        fn defer_reply(expires_in_ms: i64, output: u64) {
+            let id = transaction.defer_reply(expires_in_ms.try_into().ok())?;
+            memory.write_output(output, id.to_string().as_bytes())
+        }
+        fn give_reply(id: u64, reply: u64) {
+            transaction.give_reply(memory.read_text(id)?, memory.copy_payload(reply)?)
+        }
         fn write_log(line: u64) {
             memory.read_text(line).map(|line| transaction.write_log(line))
         }

@@ -3,6 +3,7 @@
 const EVENT_OPTIONS = { retain: "boolean", expiresInMs: "number", fallback: "any" };
 const TEXT_EVENT_OPTIONS = { ...EVENT_OPTIONS, fallback: "string" };
 const SEND_OPTIONS = { onReply: "string", onError: "string", expiresInMs: "number" };
+const REPLY_OPTIONS = { expiresInMs: "number" };
 const TIMER_OPTIONS = {
   delayMs: "number",
   periodMs: "number",
@@ -69,6 +70,20 @@ function setTimer(name, options) {
   host.setTimer(name, method, payload, schedule, retry === "always");
 }
 
+/** @type {Cell["deferReply"]} */
+function deferReply(options = {}) {
+  host.checkOptions("deferReply", options, REPLY_OPTIONS);
+  return host.deferReply(roundMilliseconds("expiresInMs", options.expiresInMs));
+}
+
+/** @type {Cell["reply"]} */
+function giveReply(id, value = null) {
+  if (typeof id !== "string") {
+    throw new TypeError(`the ID of a reply must be the result of deferReply, got ${String(id)}`);
+  }
+  host.giveReply(id, value);
+}
+
 /** @returns {CellState} */
 function createState() {
   return {
@@ -111,6 +126,8 @@ export default function createCell(nativeFunctions) {
     send: sendMessage,
     setTimer,
     cancelTimer: host.cancelTimer,
+    deferReply,
+    reply: giveReply,
     recordSample: host.recordSample,
     deleteSeries: host.deleteSeries,
     log,

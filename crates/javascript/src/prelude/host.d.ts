@@ -46,6 +46,8 @@ interface Host {
     retriesAlways: boolean,
   ): void;
   cancelTimer: Cell["cancelTimer"];
+  deferReply(expiresInMs: number | undefined): string;
+  giveReply(id: string, value: unknown): void;
   recordSample: Cell["recordSample"];
   deleteSeries: Cell["deleteSeries"];
   encodeUtf8(text: string): Uint8Array;

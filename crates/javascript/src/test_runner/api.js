@@ -152,6 +152,10 @@ export class TestCell {
     return this.#sends.splice(0).map(([, send]) => send);
   }
 
+  takeReplies() {
+    return this.#applyOperation({ TakeReplies: null });
+  }
+
   takeLogLines() {
     return this.#logLines.splice(0);
   }

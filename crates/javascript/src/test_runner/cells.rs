@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_engine::testing::EngineDriver;
 use cellswarm_engine::{Method, ModuleDescription, inspect_module};
-use cellswarm_handler_api::{ManualClock, ManualOutbox, get_utc_offset_ms};
+use cellswarm_handler_api::{ManualClock, ManualOutbox, ManualReplies, get_utc_offset_ms};
 use cellswarm_types::history::Bucket;
 use cellswarm_types::{
     CalendarTime, Cause, CellName, DeploymentNumber, Effects, Invocation, MessageContext,
@@ -52,6 +52,7 @@ pub enum Operation {
     DeleteCell,
     RemoveSend(u64),
     ClearSends,
+    TakeReplies,
     GetState(String),
     PutState(String, Value),
 }
@@ -122,6 +123,7 @@ impl TestCells {
                     state_version,
                     clock,
                     outbox: ManualOutbox::default(),
+                    replies: ManualReplies::default(),
                     run_count: 0,
                 });
                 Ok(json!(self.cells.len() - 1))
@@ -169,6 +171,7 @@ struct TestCell {
     state_version: u32,
     clock: ManualClock,
     outbox: ManualOutbox,
+    replies: ManualReplies,
     run_count: u64,
 }
 
@@ -229,11 +232,20 @@ impl TestCell {
             Operation::DeleteCell => {
                 (self.state, self.state_deployment, self.state_version) = Default::default();
                 self.clock.apply_deletion();
+                self.replies.expire_replies(u64::MAX);
             }
             Operation::RemoveSend(sequence) => {
                 self.outbox.remove_send(&self.clock.read_elapsed_time(), sequence)?
             }
             Operation::ClearSends => self.outbox.clear_sends(),
+            Operation::TakeReplies => {
+                let outcomes = self.replies.take_outcomes(self.clock.get_elapsed_ms()).into_iter();
+                let records = outcomes.map(|(method, result)| match result {
+                    Ok(reply) => json!({"method": method, "reply": decode_value(&reply)}),
+                    Err(error) => json!({"method": method, "error": error.code}),
+                });
+                return Ok(Some(records.collect()));
+            }
             Operation::GetState(key) => {
                 return Ok(self.state.get(key.as_bytes()).and_then(decode_value));
             }
@@ -295,12 +307,14 @@ impl TestCell {
         });
         response.log_lines.extend(outcome.log_lines);
         let effects = outcome.result?;
-        let reply = decode_value(&effects.reply);
+        let reply = decode_value(&effects.reply).filter(|_| effects.deferral.is_none());
         if !is_read_only {
+            self.replies.check_capacity(&effects, self.clock.get_elapsed_ms())?;
             self.clock.check_series_changes(&effects.series_changes)?;
             let clock = self.clock.read_elapsed_time();
             let first_sequence =
                 self.outbox.add_sends(&clock, &self.name, (method, kind), &effects)?;
+            self.replies.apply_effects(method, &effects, self.clock.get_elapsed_ms());
             self.commit_effects(effects, outcome.cause, first_sequence, response);
         }
         Ok(reply)

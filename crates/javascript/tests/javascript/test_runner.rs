@@ -37,6 +37,8 @@ fn run_tests(source: &str) -> Vec<String> {
         cell.send('chain/b', 'report', null, { onReply: 'finish' });
         return cell.message;
       },
+      ask: (cell) => cell.send('chain/b', 'report', cell.deferReply(), { onReply: 'answer' }),
+      answer: (cell, { payload }) => cell.reply(payload, 7),
       report: (cell) => cell.emit('message', cell.message),
       finish: (cell) => cell.emit('message', cell.message),
     };";
@@ -143,6 +145,21 @@ fn test_cells_pass_on_the_cause() {
           assert.equal(second.takeEvents()[0].payload, { ...call, kind: 'send', source: 'chain/a' });
           assert.equal(first.takeEvents().map(({ payload }) => payload), ['timer', 'callback'].map((kind) => ({ ...call, kind })));
           assert.throws(() => first.call('finish'), 'is private');
+        });",
+    );
+    assert_eq!(errors, [""]);
+}
+
+#[test]
+fn test_cell_defers_a_reply() {
+    let errors = run_tests(
+        "test('deferral', () => {
+          const [first, second] = ['chain/a', 'chain/b'].map((name) => new TestCell('chain.ts', name));
+          assert.equal(first.call('ask'), undefined);
+          first.advanceTime(60000);
+          first.call('ask');
+          first.deliverSends(second);
+          assert.equal(first.takeReplies(), [{ method: 'ask', error: 'reply_expired' }, { method: 'ask', reply: 7 }]);
         });",
     );
     assert_eq!(errors, [""]);

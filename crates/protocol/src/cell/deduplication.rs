@@ -38,7 +38,7 @@ impl Transaction<'_> {
         let Some(id) = &request.message_id else { return None };
         let payload_hash = hash_operation(&request.operation);
         if let Some(answer) = self.check_message(id, payload_hash) {
-            return Some(Step::Answer(answer));
+            return Some(Step::Answer(self.answer_pending_call(request, answer)));
         }
         if let SenderKind::Connection { predecessor: Some(sequence), .. } = id.kind
             && !self.is_sequence_settled(id, sequence)
@@ -73,7 +73,6 @@ impl Transaction<'_> {
 
     /// Settles the IDs of a request whose outcome follows later. Until
     /// [`Self::record_deferred_result`], `deduplicate_request` answers it with `already_applied`.
-    #[expect(dead_code, reason = "no handler can defer its reply yet")]
     pub(super) fn record_deferral(&mut self, request: &Request) {
         for id in request.message_id.iter().chain(request.original_id.as_deref()) {
             self.change_sender_entry(id, None);
@@ -81,7 +80,6 @@ impl Transaction<'_> {
     }
 
     /// Stores the outcome of a request that was passed to [`Self::record_deferral`], under `ids`.
-    #[expect(dead_code, reason = "no handler can defer its reply yet")]
     pub(super) fn record_deferred_result<'a>(
         &mut self,
         ids: impl Iterator<Item = &'a MessageId>,

@@ -31,6 +31,7 @@ impl Transaction<'_> {
         self.set_metadata(MetadataKey::StateVersion, 0u32);
         self.clear_timers();
         self.clear_events();
+        self.expire_pending_replies();
         self.clear_errors();
         cellswarm_types::history::delete_all_series(self);
         self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);

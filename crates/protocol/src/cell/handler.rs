@@ -106,6 +106,7 @@ impl Transaction<'_> {
         effects.range_writes.iter().for_each(|write| self.write_range(write));
         effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));
         self.apply_series_changes(&effects.series_changes);
+        self.apply_deferred_replies(effects.deferred_replies);
         effects.events.into_iter().for_each(|event| self.publish_event(event));
         std::iter::zip(effects.sends, admissions)
             .for_each(|(send, admission)| self.enqueue_send(send, admission));

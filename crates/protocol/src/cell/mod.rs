@@ -10,6 +10,7 @@ mod callback_table;
 mod consumers;
 mod current_values;
 mod deduplication;
+mod deferred_replies;
 pub(crate) mod deletion;
 mod delivery_log;
 pub(crate) mod directory;
@@ -49,6 +50,7 @@ use cellswarm_types::{
     BackupNumber, Cause, CellId, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite,
     RecordHeader, Section, SwarmTime, UnixTime, Value, Version,
 };
+pub(crate) use deferred_replies::FinishedCall;
 pub(crate) use forecast::ForecastIds;
 pub(crate) use operations::{Answer, Step};
 use send_cycles::{CycleRemedy, DetectedCycle, WaitState};
@@ -101,6 +103,8 @@ enum MetadataKey {
     DroppedCommand = 64,
     // Disk format 5 has a count of deliveries under 69.
     // The keys of `cellswarm_types::history` start with 70 and 71.
+    /// The first byte of the key of a call whose reply is deferred.
+    PendingReply = 72,
     DeletedEvents = 62,
     /// The first byte of the key of each error record.
     Errors = 16,
@@ -187,6 +191,8 @@ pub(crate) struct Transaction<'a> {
     pub error_counts: [u64; ErrorSource::ALL.len()],
     /// The host must pass these to its outbox.
     pub detected_cycles: Vec<DetectedCycle>,
+    /// The host may have ingresses that wait for these.
+    pub finished_calls: Vec<FinishedCall>,
     is_changed: bool,
     /// The cause of the events, sends and timers that the transaction adds.
     cause: Option<Arc<Cause>>,
@@ -220,6 +226,7 @@ impl<'a> Transaction<'a> {
             node,
             error_counts: Default::default(),
             detected_cycles: Vec::new(),
+            finished_calls: Vec::new(),
             is_changed: false,
             cause: None,
             segments: Vec::new(),

@@ -176,6 +176,10 @@ impl Transaction<'_> {
         };
         let is_read_outdated = matches!(request.operation, Operation::Call { min_deployment, .. }
             if is_read_only && (1..outcome.deployment).contains(&min_deployment));
+        let deferral = outcome.result.as_ref().ok().and_then(|effects| effects.deferral);
+        if let Some(Err(error)) = deferral.map(|new| self.reserve_pending_reply(request, new)) {
+            return self.create_answer(Err(error));
+        }
         let mut result = self.apply_outcome(outcome, kind, is_read_only);
         // The method may write in the later deployment. A node would repeat a publish unchanged.
         if let Err(error) = &mut result
@@ -199,6 +203,9 @@ impl Transaction<'_> {
             }
             (Operation::Call { method, .. }, Err(error)) => {
                 self.record_error(ErrorSource::Call, method, None, error)
+            }
+            (Operation::Call { method, .. }, Ok(_)) if let Some(deferral) = deferral => {
+                return self.defer_reply(request, method, deferral);
             }
             _ => {}
         }

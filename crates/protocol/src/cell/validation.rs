@@ -85,6 +85,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             decode::<super::event_buffer::DeletedEvents>(entry).is_ok()
         }
         Section::Metadata if is_history_key(key) => is_valid_history_entry(key, entry),
+        Section::Metadata if key.starts_with(&[PendingReply as u8]) => {
+            super::deferred_replies::is_valid_pending_reply(key, entry)
+        }
         Section::Metadata if is_error_key(key) => decode::<ErrorRecord>(entry).is_ok(),
         Section::Metadata => decode::<u64>(entry).is_ok(),
         Section::Senders if is_log_key(key) => true,

@@ -495,6 +495,9 @@ impl Host {
         is_write: bool,
     ) {
         delivery.feedback = self.admission.record_answer(context, &delivery);
+        if let Some(error) = answer.result.as_ref().err().filter(|error| error.is_pending_reply()) {
+            self.add_reply_waiter(context.now, &delivery, error);
+        }
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
         self.message_count += 1;
@@ -557,6 +560,7 @@ impl Host {
         }
         self.event_gate.withhold_segments(transaction.take_segments());
         let detected_cycles = std::mem::take(&mut transaction.detected_cycles);
+        let finished_calls = std::mem::take(&mut transaction.finished_calls);
         if transaction.version() > self.version || self.pending_work.is_none() {
             self.version = transaction.version();
             context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
@@ -566,6 +570,9 @@ impl Host {
                 self.version += 1;
             }
             self.pending_work = Some(work);
+        }
+        if !finished_calls.is_empty() {
+            self.withhold_deferred_outcomes(context, finished_calls);
         }
         if let Some(outbox) = &mut self.outbox {
             outbox.start_remedies(detected_cycles);

@@ -20,6 +20,7 @@ mod page_misses;
 mod pending_work;
 mod reorder_buffer;
 mod replication;
+mod reply_waiters;
 mod send_window;
 mod sends;
 mod sink_window;
@@ -46,6 +47,7 @@ use page_misses::PageMisses;
 use pending_work::PendingWork;
 use reorder_buffer::ReorderBuffer;
 use replication::Replication;
+use reply_waiters::ReplyWaiters;
 pub(crate) use sends::HostRequestKey;
 
 use crate::cell::SenderCache;
@@ -108,6 +110,7 @@ pub(crate) struct Host {
     deferred_job: Option<Box<DeferredJob>>,
     page_misses: Option<Box<PageMisses>>,
     majority_check: Option<Box<MajorityCheck>>,
+    reply_waiters: Option<Box<ReplyWaiters>>,
     pub admission: HostAdmission,
     pub fan_in: FanIn,
     was_last_job_timer: bool,
@@ -154,6 +157,7 @@ impl Host {
             deferred_job: None,
             page_misses: None,
             majority_check: None,
+            reply_waiters: None,
             admission: HostAdmission::default(),
             fan_in: FanIn::default(),
             was_last_job_timer: false,
@@ -190,6 +194,7 @@ impl Host {
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
         self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
+        self.release_deferred_outcomes(context);
         let proposal_time = self.propose_when_due(context, record);
         let confirmation_time = self.gate.confirm_reads(context, record, &self.replication);
         let retransmission_time = self.replication.retransmit(context, record);

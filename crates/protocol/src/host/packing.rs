@@ -24,6 +24,7 @@ impl Host {
             && self.outbox.is_none()
             && !self.may_need_inbox_eviction
             && self.reorder_buffer.is_empty()
+            && self.reply_waiters.is_none()
             && self.event_gate.is_open()
             && self.event_gate.get_uncommitted_time().is_none();
         self.replication.list_lagging_ranks().filter(|_| is_idle)

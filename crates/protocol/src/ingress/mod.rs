@@ -6,6 +6,7 @@
 //! copies to any replicas. It reports "did not take effect" only if it can account for every copy.
 
 mod admission;
+mod deferred_calls;
 mod discovery;
 mod flow;
 mod ordering;
@@ -87,6 +88,8 @@ enum Stage {
     AwaitingDirectory,
     /// A read-only call of a cell that does not exist, which the engine has not taken yet.
     AwaitingEngine,
+    /// The call has taken effect, and its reply is deferred.
+    AwaitingReply,
     Running {
         has_directory_time: bool,
     },
@@ -104,6 +107,7 @@ struct PendingRequest {
     memory_bytes: usize,
     /// Set once admission has released the request.
     permit: Option<Permit>,
+    deferral: Option<deferred_calls::DeferredCall>,
     wake_at: Timestamp,
     /// When the last copy was sent.
     sent_at: Timestamp,
@@ -268,6 +272,7 @@ impl Ingress {
             sender,
             memory_bytes,
             permit: None,
+            deferral: None,
             wake_at: now,
             sent_at: now,
             resend_at: now,
@@ -304,7 +309,10 @@ impl Ingress {
             if let Some(permit) = &mut pending.permit {
                 self.admission.expire_permit(context, permit);
             }
-            if pending.submission.deadline <= context.now {
+            if pending.submission.deadline <= context.now && pending.deferral.is_some() {
+                let error = pending.create_pending_reply_error();
+                self.complete_request(context, replicas, counter, Err(error));
+            } else if pending.submission.deadline <= context.now {
                 let error = ErrorCode::Unavailable.with_message(format!(
                     "cell {} gave no answer backed by a majority of its replicas within {} ms; the \
                      outcome is unknown, retry with the same message ID",
@@ -314,6 +322,8 @@ impl Ingress {
                 self.complete_request(context, replicas, counter, Err(error));
             } else if pending.stage == Stage::Queued {
                 self.handle_queue_timeout(context, replicas, counter);
+            } else if pending.stage == Stage::AwaitingReply {
+                self.poll_deferred_reply(context, replicas, counter);
             } else if pending.stage == Stage::AwaitingEngine {
                 self.run_on_empty_state(context, replicas, counter, None);
             } else {
@@ -372,7 +382,9 @@ impl Ingress {
         self.advance_stream(context, replicas, counter, &pending, has_outcome);
         let Submission { caller, request, .. } = pending.submission;
         crate::request_trace::trace_request("completed", &request);
-        if let (Caller::Client(..), Operation::Call { .. }) = (caller, request.operation) {
+        if let (Caller::Client(..), Operation::Call { .. }) = (caller, request.operation)
+            && pending.deferral.is_none()
+        {
             context
                 .node
                 .statistics

@@ -143,7 +143,10 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        if matches!(pending.stage, Stage::Queued | Stage::AwaitingEngine | Stage::Running { .. }) {
+        if matches!(
+            pending.stage,
+            Stage::Queued | Stage::AwaitingEngine | Stage::AwaitingReply | Stage::Running { .. }
+        ) {
             return;
         }
         let (destination, is_host_silent) = self.choose_destination(context, replicas, pending);
@@ -293,6 +296,10 @@ impl Ingress {
                 if result.is_ok() || reply.feedback.proxy.is_some() {
                     self.routes.set_proxy(cell, reply.feedback.proxy);
                 }
+                if let Some(answer) = result.as_ref().err().filter(|error| error.is_pending_reply())
+                {
+                    return self.await_deferred_reply(context, counter, answer);
+                }
                 return self.handle_result(context, replicas, counter, result);
             }
             _ if !is_from_destination => return,
@@ -357,7 +364,10 @@ impl Ingress {
                     self.routes.set_host(pending.cell, Some(response.host));
                 }
 
-                self.latency.record_sample(pending.get_age(context.now));
+                match pending.deferral {
+                    Some(call) => response.is_duplicate = call.is_duplicate,
+                    None => self.latency.record_sample(pending.get_age(context.now)),
+                }
 
                 // A client that sent no ID cannot have retried.
                 response.is_duplicate &= !has_assigned_id;
@@ -397,7 +407,7 @@ impl Ingress {
     }
 }
 
-fn get_progress_timeout(context: &Context, destination: Option<ReplicaId>) -> Duration {
+pub(super) fn get_progress_timeout(context: &Context, destination: Option<ReplicaId>) -> Duration {
     destination
         .map_or(PROGRESS_TIMEOUT, |peer| context.scale_request_timeout(peer, PROGRESS_TIMEOUT))
 }

@@ -75,7 +75,8 @@ fn matches_the_golden_value_entries() {
 fn matches_the_golden_optional_entries() {
     let cause = Cause { id: CauseId(*b"abcdefgh"), caller: Some("probe".into()), received_at: 5 };
     let samples = [6.5, 0.1 + 0.2].map(|sample| history::SeriesChange::new("ph", Some(sample)));
-    let effects = Effects { series_changes: samples.into(), ..create_effects() };
+    let deferral = Some(Deferral { id: ReplyId(9), lifetime_ms: 1 << 20 });
+    let effects = Effects { series_changes: samples.into(), deferral, ..create_effects() };
     let (plain, value) =
         (commit_effects(1, &create_effects(), None), commit_effects(1, &effects, Some(cause)));
     let mut golden = GoldenFile::default();

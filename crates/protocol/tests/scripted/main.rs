@@ -9,6 +9,7 @@ mod current_values;
 mod damaged_values;
 mod decoding;
 mod deduplication;
+mod deferred_replies;
 #[cfg(debug_assertions)]
 mod directed;
 mod dormancy;

@@ -62,6 +62,8 @@ mod imports {
         pub safe fn generate_random() -> u64;
         pub safe fn write_log(line: u64);
         pub safe fn set_reply(reply: u64);
+        pub unsafe fn defer_reply(expires_in_ms: i64, output: u64) -> usize;
+        pub safe fn give_reply(id: u64, reply: u64);
         pub safe fn raise_error(message: u64) -> !;
         pub safe fn raise_trap(message: u64) -> !;
     }
@@ -238,4 +240,16 @@ pub fn write_log(line: &str) {
 
 pub fn set_reply(reply: &[u8]) {
     imports::set_reply(pack_input(reply));
+}
+
+pub fn defer_reply(expires_in_ms: Option<u64>) -> String {
+    // SAFETY: `read_output` passes a buffer that it owns.
+    let import =
+        |output| unsafe { imports::defer_reply(pack_optional_number(expires_in_ms), output) };
+    let id = read_output(INITIAL_OUTPUT_BYTES, usize::MAX, import).unwrap_or_default();
+    String::from_utf8(id).expect("an ID is ASCII")
+}
+
+pub fn give_reply(id: &str, reply: &[u8]) {
+    imports::give_reply(pack_input(id), pack_input(reply));
 }

@@ -6,6 +6,7 @@ mod blackout;
 mod clocks;
 mod congestion;
 mod deduplication;
+mod deferred_replies;
 mod disks;
 mod failover;
 mod health;

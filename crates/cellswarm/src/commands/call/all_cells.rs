@@ -44,7 +44,7 @@ fn describe_outcome(
                 code,
                 ErrorCode::HandlerError | ErrorCode::HandlerTrapped | ErrorCode::StateTooLarge
             ) || matches!(&error, ClientError::Rejected(error) if error.is_duplicate)
-                && code != ErrorCode::AlreadyApplied;
+                && !matches!(code, ErrorCode::AlreadyApplied | ErrorCode::ReplyExpired);
             let fields = json!({"cell": cell, "error": code, "message": error.to_string()});
             return (fields.to_string(), is_recorded.then_some(Progress::Refused));
         }
