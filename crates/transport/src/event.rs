@@ -55,6 +55,8 @@ pub struct Statistics {
     pub sent_bytes: u64,
     pub received_packets: u64,
     pub received_bytes: u64,
+    /// The packets that peers sent before a received one, and that had not arrived by then.
+    pub skipped_packets: u64,
     /// Messages that `send_message` accepted.
     pub sent_messages: u64,
     pub received_messages: u64,

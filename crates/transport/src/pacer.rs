@@ -26,6 +26,9 @@ const INCREASE_PER_QUEUED_BYTE: f32 = 4.0;
 const BACKLOG_BYTES: usize = 2000;
 /// The relative increase per second, for each second since the path last had a queue.
 const INCREASE_ACCELERATION: f32 = 1.0;
+/// The relative increase per second of a path that has a backlog and no queue, if few others have a
+/// queue. No senders then need to converge, so the rate doubles within a few reports.
+const SLOW_START_INCREASE: f32 = 6.0;
 /// A limit ends at this multiple of the sent rate.
 const UNUSED_RATE_FACTOR: f32 = 8.0;
 /// The wait for fuller packets grows by this fraction of the time for which a long queue has lasted. So
@@ -39,6 +42,8 @@ const WAIT_DECAY_SECONDS: f32 = 0.5;
 /// What a report says about the path.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Signal {
+    /// The path has no queue, and nor have most other paths of the node.
+    AllClear,
     Clear,
     /// The rate may rise only slowly.
     ShortQueue,
@@ -124,7 +129,7 @@ impl Pacer {
         let sent_bytes = std::mem::take(&mut self.sent_bytes) as f32;
         self.sent_rate =
             (self.sent_rate * SENT_RATE_SECONDS + sent_bytes) / (SENT_RATE_SECONDS + seconds);
-        if signal != Signal::Clear {
+        if !matches!(signal, Signal::Clear | Signal::AllClear) {
             self.queued_at = now;
         }
         let was_overloaded = self.is_overloaded(now);
@@ -148,7 +153,9 @@ impl Pacer {
                 (self.max_rate, self.decreased_at) = (Some(MIN_PACING_RATE.max(rate)), now);
             }
         } else if let Some(rate) = self.max_rate {
+            let is_slow_start = signal == Signal::AllClear && queued_bytes > BACKLOG_BYTES;
             let increase = ADDITIVE_INCREASE
+                + if is_slow_start { SLOW_START_INCREASE * rate } else { 0.0 }
                 + INCREASE_PER_QUEUED_BYTE * queued_bytes.min(BACKLOG_BYTES) as f32
                 + INCREASE_ACCELERATION * (now - self.queued_at).as_secs_f32() * rate;
             let rate = rate + seconds * increase;

@@ -250,7 +250,13 @@ impl Path {
     }
 
     /// `now` is the time at which the socket received `report`.
-    pub fn handle_report(&mut self, now: Timestamp, report: Report, queued: QueuedBytes) {
+    pub fn handle_report(
+        &mut self,
+        now: Timestamp,
+        report: Report,
+        queued: QueuedBytes,
+        has_shared_delay: bool,
+    ) {
         let transit_time = to_report_time(now).wrapping_sub(report.sent_at);
         let previous = self.remote.replace((report, transit_time, now));
         let lost_count = previous.map_or(0, |(previous, ..)| {
@@ -269,7 +275,7 @@ impl Path {
         let round_trip = self.round_trip.get_or_insert(RoundTrip::new(now, sample));
         round_trip.record_sample(now, sample);
         let round_trip = *round_trip;
-        self.update_pacers(now, round_trip, lost_count > 0, queued);
+        self.update_pacers(now, round_trip, lost_count > 0, queued, has_shared_delay);
     }
 
     fn update_pacers(
@@ -278,6 +284,7 @@ impl Path {
         round_trip: RoundTrip,
         has_new_loss: bool,
         queued: QueuedBytes,
+        has_shared_delay: bool,
     ) {
         let queue_delay = round_trip.get_queue_delay();
         let is_overflowing = self.loss_ratio >= CONGESTION_LOSS_RATIO
@@ -304,7 +311,8 @@ impl Path {
             _ if is_overloaded => Signal::Overload { factor },
             delay if delay >= long_delay => Signal::LongQueue { factor, max_wait: delay },
             delay if delay >= SHORT_QUEUE_DELAY => Signal::ShortQueue,
-            _ => Signal::Clear,
+            _ if has_shared_delay => Signal::Clear,
+            _ => Signal::AllClear,
         };
         let background = if is_overloaded || queue_delay >= SHORT_QUEUE_DELAY {
             Signal::Overload { factor: BACKGROUND_DECREASE_FACTOR }

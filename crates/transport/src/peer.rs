@@ -196,13 +196,13 @@ impl Peer {
         self.path.get_send_time(now, priority, is_full)
     }
 
-    pub fn handle_report(&mut self, arrived_at: Timestamp, report: Report) {
+    pub fn handle_report(&mut self, arrived_at: Timestamp, report: Report, has_shared_delay: bool) {
         let Channel { messages, sender, .. } = &self.channels[Priority::Background as usize];
         let transfer_bytes =
             sender.as_ref().map_or(0, |sender| sender.count_unacknowledged_bytes());
         let background = messages.count_bytes() + transfer_bytes;
         let queued = QueuedBytes { foreground: self.count_paced_bytes(), background };
-        self.path.handle_report(arrived_at, report, queued);
+        self.path.handle_report(arrived_at, report, queued, has_shared_delay);
     }
 
     pub fn get_path_delay(&self, now: Timestamp) -> Option<PathDelay> {

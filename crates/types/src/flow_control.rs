@@ -20,8 +20,8 @@ pub const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
 pub const LONG_QUEUE_DELAY: Duration = Duration::from_millis(40);
 /// From this queue delay on, a path is overloaded even without loss.
 pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(400);
-/// The same just after an outage of the path. It exceeds the queue of a switch port.
-pub const RESUMPTION_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// The same just after an outage of the path. It exceeds the queues of two switch ports.
+pub const RESUMPTION_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// In bytes per second, for each peer and for each of foreground and background traffic.
 pub const MIN_PACING_RATE: f32 = 1500.0;
 /// However low its rate, a path carries a foreground packet this often. A longer wait would only cause
@@ -60,6 +60,8 @@ pub const LOSS_DELAY: Duration = Duration::from_millis(800);
 /// By then, gossip has reported a lost peer, unless other nodes reach it.
 pub const LOSS_LIFETIME: Duration = Duration::from_secs(5);
 pub const FAILED_PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// The pause after an answer from a peer that is in its rollback check.
+pub const VERIFYING_PEER_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// Limits the pings to unreachable peers to 50 per second when a partition hides many.
 pub const UNREACHABLE_PROBE_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
 /// Below [`PEER_OBSERVATION_LIFETIME`], so that such a peer stays failed between two pings.
@@ -176,6 +178,10 @@ pub const HEAD_WINDOW_PAUSE: Duration = Duration::from_secs(1);
 
 pub const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 pub const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// Below this utilization, an ingress repeats a request as soon as its answer is overdue.
+pub const MAX_EARLY_COPY_UTILIZATION: f32 = 0.35;
+/// A write takes a round trip to its host and one to the followers, and a sync.
+pub const ROUND_TRIPS_PER_ANSWER: u32 = 3;
 /// The longest interval between two copies of a request that its destination already holds.
 pub const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// The same under congestion. Only such a copy replaces a lost reply, so it counts toward a failover.

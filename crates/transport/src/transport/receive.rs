@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::MEASURED_PATHS_PER_DELAYED_PATH;
 use cellswarm_types::version::is_version_supported;
 use cellswarm_types::{ReplicaId, Timestamp};
 
@@ -184,6 +185,7 @@ impl Transport {
         let is_newest = skipped_count >= 0;
         if is_newest {
             peer.observe_address(now, arrival.source);
+            self.statistics.skipped_packets += skipped_count as u64;
         }
         peer.path.record_received_packet(arrival.time, skipped_count);
         peer.mtu.record_received_packet(arrival.datagram_bytes);
@@ -206,7 +208,10 @@ impl Transport {
                 }
                 Ok(Frame::Report(report)) if is_newest => {
                     let previous_time = peer.path.get_measurement_time();
-                    peer.handle_report(arrival.time, report);
+                    let has_shared_delay = self.delayed_peers.len()
+                        * MEASURED_PATHS_PER_DELAYED_PATH
+                        >= self.measured_paths.count_paths();
+                    peer.handle_report(arrival.time, report, has_shared_delay);
                     if peer.path.get_measurement_time() != previous_time {
                         self.measured_paths.record_sample(arrival.time, previous_time);
                     }
