@@ -10,6 +10,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use cellswarm_types::codec::encode_into;
+use cellswarm_types::flow_control::VERIFYING_PEER_PROBE_INTERVAL;
 use cellswarm_types::memory::MemoryState;
 use cellswarm_types::{
     BackupNumber, CellId, CellResult, ErrorCode, Invocation, LogPosition, PeerStatus, Priority,
@@ -221,6 +222,12 @@ impl Context<'_> {
 
     /// Pings `peer`, unless it has just answered or just been pinged.
     pub fn probe_peer(&mut self, peer: ReplicaId) {
+        // It announces the end of its rollback check. The pings of all nodes would take half of its CPU.
+        if self.node.peers.has_answered_within(peer, self.now, VERIFYING_PEER_PROBE_INTERVAL)
+            && self.environment.is_verifying_disk(peer)
+        {
+            return;
+        }
         let had_failed = self.has_failed(peer);
         let is_unreachable = had_failed && !self.is_alive(peer);
         if peer != self.local_replica()

@@ -159,7 +159,7 @@ impl PeerMonitor {
         MAX_FAILURE_TIMEOUT.min(FAILURE_TIMEOUT + round_trip * ROUND_TRIPS_PER_FAILURE)
     }
 
-    fn estimate_round_trip(&self, peer: ReplicaId, now: Timestamp) -> Duration {
+    pub fn estimate_round_trip(&self, peer: ReplicaId, now: Timestamp) -> Duration {
         let round_trip = self.peers.get(&peer).and_then(|state| state.get_recent_round_trip(now));
         let round_trip = round_trip.filter(|&round_trip| round_trip <= MAX_PING_ROUND_TRIP);
         let network_delay = self.path_delays.get(&peer).map(|delay| delay.network);
@@ -277,7 +277,7 @@ impl PeerMonitor {
         self.has_answered_within(peer, now, self.scale_probe_timeout(peer, SUSPICION_TIMEOUT, now))
     }
 
-    fn has_answered_within(&self, peer: ReplicaId, now: Timestamp, duration: Duration) -> bool {
+    pub fn has_answered_within(&self, peer: ReplicaId, now: Timestamp, duration: Duration) -> bool {
         is_within(self.peers.get(&peer).and_then(|state| state.answered_at), now, duration)
     }
 

@@ -137,6 +137,12 @@ impl WitnessTable {
         self.peers.iter().filter(move |(_, record)| is_verified(record)).map(|(&peer, _)| peer)
     }
 
+    /// Returns the peers that have had a handshake with this boot.
+    pub fn list_connected_peers(&self) -> Vec<ReplicaId> {
+        let peers = self.peers.iter().filter(|(_, record)| record.session_boot_id.is_some());
+        peers.map(|(&peer, _)| peer).collect()
+    }
+
     pub fn encode_evidence(&self, sequence: u64) -> Vec<u8> {
         let records = self.peers.iter();
         let relayed =

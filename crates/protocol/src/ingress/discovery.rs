@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
-    CellId, CellResult, Config, ErrorCode, Invocation, MessageContext, Operation, ReplicaSet,
-    Request, Response, RunOutcome, RunStatus, SenderKind, UnixTime,
+    CellId, CellResult, Config, ErrorCode, Invocation, MessageContext, Operation, ReplicaId,
+    ReplicaSet, Request, Response, RunOutcome, RunStatus, SenderKind, UnixTime,
 };
 
 use super::routing::charge_retries;
@@ -263,8 +263,27 @@ impl Ingress {
                 },
             );
         }
-        self.learn_location(context, replicas, pending.cell, config);
+        let cell = pending.cell;
+        let creation = config.is_initial().then(|| Creation { config: config.clone(), floor });
+        self.pending.entry(counter).and_modify(|pending| pending.creation = creation.map(Box::new));
+        self.learn_location(context, replicas, cell, config);
         self.restart_routing(context, replicas, counter);
+    }
+
+    /// Repeats a lost `Create` to `member`. Another member would otherwise host the new cell.
+    pub(super) fn repeat_creation(
+        &mut self,
+        context: &mut Context,
+        replicas: &ReplicaTable,
+        counter: u64,
+        member: ReplicaId,
+    ) {
+        let Some(pending) = self.pending.get_mut(&counter) else { return };
+        let Some(creation) = pending.creation.take() else { return };
+        let (Creation { config, floor }, name) =
+            (*creation, pending.submission.request.cell.clone());
+        context.send(member, Message::Create { name, config, floor });
+        self.resend_request(context, replicas, counter);
     }
 
     pub(super) fn restart_routing(

@@ -35,6 +35,7 @@ use suspension::SuspendedRequests;
 pub use suspension::create_no_majority_error;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::cell::directory::Creation;
 use crate::context::{Context, Schedule};
 use crate::delivery::{classify_request, create_overload_error, get_request_bytes};
 use crate::host::HostRequestKey;
@@ -130,6 +131,8 @@ struct PendingRequest {
     is_record_missing: bool,
     /// True if a node has no room for a replica of the cell, which must therefore not be created.
     is_target_full: bool,
+    /// What the directory has answered, until it has been repeated to a replica that missed it.
+    creation: Option<Box<Creation>>,
     /// From the last reply.
     credit_delay: Duration,
 }
@@ -286,6 +289,7 @@ impl Ingress {
             shares_packet_with_ping: false,
             is_record_missing: false,
             is_target_full: false,
+            creation: None,
             credit_delay: Duration::ZERO,
         };
         self.streams.extend(pending.get_stream_key().map(|key| (key, counter)));

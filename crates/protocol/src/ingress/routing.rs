@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use cellswarm_types::flow_control::{
     BUSY_HOST_DELAY, EXHAUSTION_DELAY, FAILOVER_STALL_TIMEOUT, MAX_CHECK_INTERVAL,
-    MAX_RETRANSMISSION_TIMEOUT, MAX_RETRY_BUDGET_EXCESS, MAX_RETRY_DEBT, MAX_SCALED_CHECK_INTERVAL,
-    MIN_RETRANSMISSION_TIMEOUT, PROBE_INTERVAL, PROGRESS_TIMEOUT, RETRIES_PER_ANSWER, RETRY_COST,
-    SLOW_REQUEST_AGE,
+    MAX_EARLY_COPY_UTILIZATION, MAX_RETRANSMISSION_TIMEOUT, MAX_RETRY_BUDGET_EXCESS,
+    MAX_RETRY_DEBT, MAX_SCALED_CHECK_INTERVAL, MIN_RETRANSMISSION_TIMEOUT, PROBE_INTERVAL,
+    PROGRESS_TIMEOUT, RETRIES_PER_ANSWER, RETRY_COST, ROUND_TRIPS_PER_ANSWER, SLOW_REQUEST_AGE,
 };
 use cellswarm_types::{
     CellId, CellResult, Config, ErrorCode, PeerStatus, RateBucket, ReplicaId, ReplicaSet, SenderId,
@@ -43,17 +43,48 @@ pub(super) struct LatencyEstimator {
 impl LatencyEstimator {
     fn record_sample(&mut self, latency: Duration) {
         // A later answer is probably that of a copy, and would make each loss delay the next repair.
-        let latency = latency.min(self.get_timeout(Duration::ZERO));
+        let latency = latency.min(self.get_max_latency());
         self.deviation = (self.deviation * 15 + self.mean.abs_diff(latency)) / 16;
         self.mean = (self.mean * 15 + latency) / 16;
     }
 
-    /// The timeout grows with the `age` of the request, which limits the copies of a slow one.
-    fn get_timeout(&self, age: Duration) -> Duration {
+    /// Returns the time within which nearly all answers arrive.
+    fn get_max_latency(&self) -> Duration {
         (self.mean + self.deviation * 3)
-            .max(age / 4)
-            .clamp(MIN_RETRANSMISSION_TIMEOUT, MAX_RETRANSMISSION_TIMEOUT)
+            .clamp(MIN_RETRANSMISSION_TIMEOUT, MAX_SCALED_CHECK_INTERVAL)
     }
+
+    /// Returns the wait for the answer to the next copy of `pending`, which goes to `peer`.
+    ///
+    /// It grows with the request's age and with the round trips of pings, which limits the copies of
+    /// a slow request. Those round trips are a part of the measured latency, so if the node
+    /// [`can_afford_copies`], they lengthen the first wait only as far as answers are late too.
+    fn get_timeout(
+        &self,
+        context: &Context,
+        pending: &PendingRequest,
+        peer: ReplicaId,
+    ) -> Duration {
+        let (peers, latency) = (&context.node.peers, self.get_max_latency());
+        let base = latency.max(pending.get_age(context.now) / 4).min(MAX_RETRANSMISSION_TIMEOUT);
+        let timeout = context.scale_request_timeout(peer, base);
+        if !can_afford_copies(context) {
+            return timeout;
+        }
+        let max_timeout = match pending.open_copy_count {
+            0 => latency.max(peers.estimate_round_trip(peer, context.now) * ROUND_TRIPS_PER_ANSWER),
+            _ => MAX_SCALED_CHECK_INTERVAL,
+        };
+        let path_delay = context.scale_request_timeout(peer, Duration::ZERO);
+        timeout.min(max_timeout.clamp(base, MAX_SCALED_CHECK_INTERVAL) + path_delay)
+    }
+}
+
+/// False in a lasting saturation, which copies would feed. That after an outage ends by itself, and a
+/// lost packet must then not cost seconds. See journal/heals-and-blackouts.md.
+fn can_afford_copies(context: &Context) -> bool {
+    context.environment.get_utilization() < MAX_EARLY_COPY_UTILIZATION
+        || context.node.peers.is_recovering(context.now)
 }
 
 impl Ingress {
@@ -176,11 +207,11 @@ impl Ingress {
             let is_host_local = destination == context.local_replica()
                 && replicas.get(cell).is_some_and(|replica| replica.get_host().is_some());
             let timeout = if is_host_local {
-                MAX_CHECK_INTERVAL
+                context.scale_request_timeout(destination, MAX_CHECK_INTERVAL)
             } else {
-                self.latency.get_timeout(pending.get_age(now))
+                self.latency.get_timeout(context, pending, destination)
             };
-            pending.resend_at = now + context.scale_request_timeout(destination, timeout);
+            pending.resend_at = now + timeout;
             if pending.permit.is_some_and(|permit| permit.uses_credit) {
                 // The cell has a backlog, so a missing reply is more likely queued than lost.
                 pending.resend_at = pending.resend_at.max(now + BUSY_HOST_DELAY);
@@ -230,8 +261,12 @@ impl Ingress {
             && !has_new_destination
         {
             let peers = &context.node.peers;
-            if let Some(time) =
-                pending.destination.and_then(|peer| peers.get_congestion_end(peer, now))
+            // One slow pong starts the pause, so it would make a lost packet cost up to a second.
+            let skips_pause = peers.is_recovering(now)
+                || pending.open_copy_count == 1 && can_afford_copies(context);
+            if !skips_pause
+                && let Some(time) =
+                    pending.destination.and_then(|peer| peers.get_congestion_end(peer, now))
             {
                 // Another replica would only relay the request to the same node.
                 pending.progress_deadline = time + PROGRESS_TIMEOUT;
@@ -319,6 +354,9 @@ impl Ingress {
                 return self.handle_gap_report(context, replicas, counter, last_sequence);
             }
             ReplyStatus::Lost => return self.resend_request(context, replicas, counter),
+            ReplyStatus::NotReplica(None) if pending.creation.is_some() => {
+                return self.repeat_creation(context, replicas, counter, from);
+            }
             ReplyStatus::Refused => None,
             ReplyStatus::NotReplica(config) => Some(config),
             ReplyStatus::Full => {

@@ -182,7 +182,8 @@ impl Replica {
         {
             return Some(true);
         }
-        if context.has_failed(proposer) {
+        // A node in its rollback check answers pings, but no query.
+        if context.has_failed(proposer) || context.environment.is_verifying_disk(proposer) {
             return Some(false);
         }
         self.election.query.take_if(|query| {

@@ -86,8 +86,8 @@ impl<E: Engine> Runtime<E> {
                 (Vec::from_iter(self.choose_live_witness()), EXCHANGE_INTERVAL)
             } else {
                 self.rollback_check.round_count += u32::from(has_live_peer);
-                let witnesses = self.list_silent_witnesses();
-                (witnesses.into_iter().map(|(replica, _)| replica).collect(), CHECK_ROUND_INTERVAL)
+                let witnesses = self.list_silent_witnesses().into_iter().map(|(peer, _)| peer);
+                (witnesses.chain(self.choose_verified_peer()).collect(), CHECK_ROUND_INTERVAL)
             };
             self.rollback_check.next_round_time = now + interval;
             let mut peers = self.advance_quorum_check(interval * u32::from(has_live_peer));
@@ -184,12 +184,12 @@ impl<E: Engine> Runtime<E> {
             && silent_count == 0
             && (witnesses.is_empty() || !answered.is_empty());
         let get_limit = |(replica, _): &(ReplicaId, bool)| {
-            round_limits.get(replica).copied().unwrap_or(get_round_limit(Liveness::Down))
+            round_limits.get(replica).copied().unwrap_or_else(|| {
+                let is_alive = self.context.membership.get_peer_status(*replica).is_alive();
+                get_round_limit(if is_alive { Liveness::Alive } else { Liveness::Down })
+            })
         };
-        // A peer that has not ended its own check may not have waited for anyone yet.
-        let has_verified_peer = self.context.has_member_table
-            && answered.iter().any(|&peer| !self.context.local.witnesses.is_verifying_disk(peer));
-        let limit = witnesses.iter().map(get_limit).max().filter(|_| has_verified_peer);
+        let limit = witnesses.iter().map(get_limit).max().filter(|_| self.has_verified_answer());
         if !is_complete && *round_count < limit.unwrap_or(MAX_ROUND_COUNT) {
             return false;
         }
@@ -199,8 +199,36 @@ impl<E: Engine> Runtime<E> {
         self.rollback_check = RollbackCheck::default();
         self.context.local.is_disk_verified = true;
         self.context.publish_watermark();
+        self.announce_watermark();
         self.record_absent_peers();
         true
+    }
+
+    /// Tells the peers that wait for the end of the check. Any packet would do, so this needs no answer.
+    fn announce_watermark(&mut self) {
+        let local = &self.context.local;
+        let Some(swarm_id) = local.swarm_id.filter(|_| local.is_initialized) else { return };
+        let message = RuntimeMessage::SwarmAnnouncement { swarm_id, is_reply: true }.encode();
+        for peer in local.witnesses.list_connected_peers() {
+            self.context.send_to_peer(peer, Priority::Control, 0, &message);
+        }
+    }
+
+    /// A peer that has not ended its own check may not have waited for anyone yet.
+    fn has_verified_answer(&self) -> bool {
+        let is_verified = |&peer: &ReplicaId| !self.context.local.witnesses.is_verifying_disk(peer);
+        self.context.has_member_table && self.rollback_check.answered.iter().any(is_verified)
+    }
+
+    /// Returns a peer that can tell which witnesses are missing, if no witness has done so. In a large
+    /// swarm, the first nodes after a blackout are rarely witnesses of each other.
+    fn choose_verified_peer(&mut self) -> Option<ReplicaId> {
+        if self.rollback_check.round_count == 0 || self.has_verified_answer() {
+            return None;
+        }
+        let mut peers = self.context.membership.list_live_peers();
+        peers.retain(|&peer| !self.context.local.witnesses.is_verifying_disk(peer));
+        peers.choose(&mut self.rng).copied()
     }
 
     /// Returns each witness that has not answered, and whether it is evicted.

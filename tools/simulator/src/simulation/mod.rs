@@ -260,6 +260,11 @@ impl Simulation {
         self.nodes[node].process.as_ref().expect("the node is running").runtime.get_statistics()
     }
 
+    /// True once the rollback check of `node` has ended.
+    pub fn is_disk_verified(&self, node: NodeIndex) -> bool {
+        self.nodes[node].process.as_ref().is_some_and(|process| process.runtime.is_disk_verified())
+    }
+
     pub fn count_pending_attempts(&self) -> usize {
         self.clients.count_pending_attempts()
     }

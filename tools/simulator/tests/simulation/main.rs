@@ -17,6 +17,7 @@ mod mutations;
 mod outages;
 mod overload;
 mod partitions;
+mod restarts;
 mod rooms;
 mod rules;
 mod script;

@@ -13,6 +13,7 @@ const ROOM_RULE: (&str, Scope<&str>) = ("kv/{room}_*", Scope::Zone("{room}"));
 
 fn create_parameters(node_count: usize) -> Parameters {
     Parameters {
+        seed: read_seed(),
         node_count,
         zone_count: 3,
         directory_count: 4,
@@ -203,8 +204,6 @@ fn cell_of_a_node_stays_in_its_zone_and_returns_to_that_node() {
             .all(|cell| simulation.get_replica(4, cell).is_some_and(|replica| replica.is_host))
     };
     assert!(cells.iter().all(|cell| simulation.list_members(cell)[0] == 4));
-    // A follower that gets a repeated first request hosts the cell while the node is `Starting`.
-    simulation.run_for(6 * SECOND);
     assert!(is_hosted_by_node(&simulation));
     simulation.crash_node(4, Crash::PowerLoss);
     let other_nodes = Vec::from_iter(zone.iter().copied().filter(|&node| node != 4));

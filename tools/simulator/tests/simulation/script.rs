@@ -13,6 +13,11 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const MAX_P99_LATENCY: Duration = Duration::from_millis(250);
 pub const UNAVAILABLE: Outcome = Outcome::Error(ErrorCode::Unavailable);
 
+/// Returns `CELLSWARM_SEED`, with which a scenario can be repeated on other schedules, or 0.
+pub fn read_seed() -> u64 {
+    std::env::var("CELLSWARM_SEED").map_or(0, |seed| seed.parse().unwrap())
+}
+
 pub fn create_cell_name(instance: &str) -> CellName {
     CellName::new("kv", instance).unwrap()
 }

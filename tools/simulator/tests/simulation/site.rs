@@ -25,6 +25,7 @@ pub struct Site {
 impl Site {
     pub fn create_parameters(node_count: usize) -> Parameters {
         let mut parameters = Parameters {
+            seed: read_seed(),
             node_count,
             power_domain_count: STRIP_COUNT,
             directory_count: 16,
