@@ -6,8 +6,8 @@
 //!
 //! # Invariant
 //!
-//! A verdict needs the reports of peers that are faster, unless the node is too slow to read them. So
-//! if all boards are slow, or the network is full, none is degraded.
+//! A verdict needs the reports of peers that are faster, unless the node is too slow to receive
+//! them. So if all boards are slow, or the network is full, none is degraded.
 
 mod history;
 mod prober;
@@ -50,10 +50,19 @@ const MIN_OVERFLOW_ROUND_TRIP: Duration = Duration::from_millis(20);
 const OVERFLOW_TRAFFIC_FACTOR: f32 = 1.5;
 /// A late node that gets this share of the usual CPU time is busy and not slow.
 const MIN_BUSY_CPU_USE_FACTOR: f32 = 0.8;
+/// From this utilization on, a node compares it with that of its peers. A board at its CPU quota can
+/// be below [`SLOWER_UTILIZATION`], because the event loop sleeps while other threads use the quota.
+const STARVED_UTILIZATION: f32 = 0.5;
+/// The same for a node that has had that verdict, and so has no cells.
+const RECOVERED_UTILIZATION: f32 = 0.35;
+/// Up to this multiple of its peers' CPU time, a node's load does not explain a far higher utilization.
+const MAX_STARVED_CPU_USE_FACTOR: f32 = 1.25;
 /// With this multiple of the usual CPU time, a node's pauses are bursts of its own work.
 const BURST_CPU_USE_FACTOR: f32 = 2.0;
 /// Stands for the peers' delay while their reports wait among the inputs of a node that is far behind.
 const UNREPORTED_CPU_DELAY: Duration = Duration::from_millis(250);
+/// The same while the node's link drops their reports. Three of four probes must then be lost.
+const UNREPORTED_LOSS_DELAY: Duration = Duration::from_millis(100);
 const USUAL_CPU_USE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 const RATE_TIME_CONSTANT: Duration = Duration::from_millis(750);
 const MIN_REPORT_COUNT: usize = 2;
@@ -177,10 +186,13 @@ pub(crate) struct HealthMonitor {
     usual_cpu_use: f32,
     /// The share of the time in which the event loop is runnable.
     utilization: RateMeter,
-    /// Since when that has exceeded [`SLOWER_UTILIZATION`].
+    /// Since when that has exceeded [`SLOWER_UTILIZATION`], and [`STARVED_UTILIZATION`].
     busy_since: Option<Timestamp>,
+    starved_since: Option<Timestamp>,
     received_bytes: RateMeter,
     sent_bytes: RateMeter,
+    received_packets: RateMeter,
+    skipped_packets: RateMeter,
     /// True if the link is late, and those of the peers are too.
     is_network_slow: bool,
     batch_time: Timestamp,
@@ -208,8 +220,11 @@ impl HealthMonitor {
             usual_cpu_use: 0.0,
             utilization: RateMeter::default(),
             busy_since: None,
+            starved_since: None,
             received_bytes: RateMeter::default(),
             sent_bytes: RateMeter::default(),
+            received_packets: RateMeter::default(),
+            skipped_packets: RateMeter::default(),
             is_network_slow: false,
             batch_time: now,
             datagram_wait: Duration::ZERO,
@@ -234,8 +249,11 @@ impl HealthMonitor {
     pub fn record_cpu_times(&mut self, now: Timestamp, times: CpuTimes) {
         self.cpu_use.record_total(now, times.used.as_secs_f64());
         self.utilization.record_total(now, times.runnable.as_secs_f64());
+        let utilization = self.utilization.rate;
         self.busy_since =
-            (self.utilization.rate > SLOWER_UTILIZATION).then(|| self.busy_since.unwrap_or(now));
+            (utilization > SLOWER_UTILIZATION).then(|| self.busy_since.unwrap_or(now));
+        self.starved_since =
+            (utilization > STARVED_UTILIZATION).then(|| self.starved_since.unwrap_or(now));
     }
 
     /// Reports when the socket received the datagram whose messages follow.
@@ -333,9 +351,11 @@ impl HealthMonitor {
         let slot_count = 1 + (now - self.slot_end_time).div_duration_f32(SLOT_DURATION) as u32;
         self.slot_end_time = self.slot_end_time + SLOT_DURATION * slot_count;
         self.sent_bytes.record_total(now, traffic.sent_bytes as f64);
+        self.received_packets.record_total(now, traffic.received_packets as f64);
+        self.skipped_packets.record_total(now, traffic.skipped_packets as f64);
         // While nothing arrives, losses wait. An outage thus fills one slot, and is left to failure detection.
         if self.received_bytes.record_total(now, traffic.received_bytes as f64) {
-            let lost_count = self.prober.take_lost_count();
+            let lost_count = self.prober.take_lost_count(self.has_heavy_inbound_loss());
             self.get_history_mut(PacketLoss).record_sample(LOSS_DELAY, lost_count.into());
         }
         self.reports.retain(|&(time, ..)| now - time < REPORT_LIFETIME);
@@ -354,7 +374,10 @@ impl HealthMonitor {
         let mut late_cause = current_cause.filter(|_| self.prober.is_in_outage(now));
         self.is_network_slow = false;
         for cause in current_cause.into_iter().chain(DegradationCause::ALL) {
-            if late_cause.is_none() && self.is_degraded_by(cause, membership) {
+            if late_cause.is_none()
+                && (self.is_degraded_by(cause) || cause == SlowCpu && self.is_starved_of_cpu())
+                && (current_cause.is_some() || membership.has_room_for_degradation())
+            {
                 late_cause = Some(cause);
             }
         }
@@ -366,7 +389,7 @@ impl HealthMonitor {
 
     /// True if the node should host fewer cells, whether it is slow or has more work than its peers.
     pub fn is_slower_than_peers(&self) -> bool {
-        self.busy_since.is_some_and(|time| self.batch_time - time >= SLOWER_DURATION)
+        self.has_lasted(self.busy_since)
             && self
                 .compute_peer_median(|report| Some(report.utilization))
                 .is_some_and(|median| self.utilization.rate > median + SLOWER_UTILIZATION_MARGIN)
@@ -441,11 +464,15 @@ impl HealthMonitor {
     }
 
     /// Applies the rule.
-    fn is_degraded_by(&mut self, cause: DegradationCause, membership: &Membership) -> bool {
+    fn is_degraded_by(&mut self, cause: DegradationCause) -> bool {
         if !self.exceeds_floor(cause, 2) {
             return false;
         }
-        let default_delay = (cause == SlowCpu).then_some(UNREPORTED_CPU_DELAY);
+        let default_delay = match cause {
+            SlowCpu => Some(UNREPORTED_CPU_DELAY),
+            PacketLoss if self.has_heavy_inbound_loss() => Some(UNREPORTED_LOSS_DELAY),
+            _ => None,
+        };
         let Some(peer_delay) = self.compute_peer_delay(cause).or(default_delay) else {
             return false;
         };
@@ -455,9 +482,32 @@ impl HealthMonitor {
         tracing::debug!(?cause, ?delay, ?peer_delay, cpu_use = self.cpu_use.rate, "late");
         self.is_network_slow |=
             matches!(cause, SlowLink | PacketLoss) && history.compute_mean() <= max_delay;
-        delay > max_delay.max(self.get_floor(cause))
-            && !self.is_explained_by_load(cause)
-            && (self.get_cause().is_some() || membership.has_room_for_degradation())
+        delay > max_delay.max(self.get_floor(cause)) && !self.is_explained_by_load(cause)
+    }
+
+    /// Applies the rule to the time that the event loop needs for its peers' amount of work. That
+    /// shows a slow CPU before it is saturated, and after it has shed enough cells to hide its waits.
+    fn is_starved_of_cpu(&self) -> bool {
+        let is_busy = match self.get_cause() {
+            Some(SlowCpu) => self.utilization.rate > RECOVERED_UTILIZATION,
+            _ => self.has_lasted(self.starved_since),
+        };
+        let max_utilization = self.utilization.rate / PEER_DELAY_FACTOR as f32;
+        is_busy
+            && self.has_more_work_than_peers() == Some(false)
+            && self
+                .compute_peer_median(|report| Some(report.utilization))
+                .is_some_and(|median| median < max_utilization)
+    }
+
+    /// Returns `None` without enough reports.
+    fn has_more_work_than_peers(&self) -> Option<bool> {
+        let median = self.compute_peer_median(|report| Some(report.cpu_use))?;
+        Some(self.cpu_use.rate > median * MAX_STARVED_CPU_USE_FACTOR)
+    }
+
+    fn has_lasted(&self, since: Option<Timestamp>) -> bool {
+        since.is_some_and(|time| self.batch_time - time >= SLOWER_DURATION)
     }
 
     /// True if the delay is that of a queue in front of a resource that works at its usual speed.
@@ -482,6 +532,11 @@ impl HealthMonitor {
         self.received_bytes.rate.max(self.sent_bytes.rate)
     }
 
+    /// True if a third of the peers' packets are lost. An outage, even of one direction, shows no such loss.
+    fn has_heavy_inbound_loss(&self) -> bool {
+        self.skipped_packets.rate > self.received_packets.rate / 2.0
+    }
+
     fn is_link_overflowing(&self) -> bool {
         self.get_history(SlowLink).compute_mean() >= MIN_OVERFLOW_ROUND_TRIP
             && self
@@ -492,7 +547,7 @@ impl HealthMonitor {
     /// Asks random peers for their reports, before a verdict can need them.
     fn query_peers(&mut self, now: Timestamp, membership: &Membership) {
         let is_late = DegradationCause::ALL.into_iter().any(|cause| self.is_suspected(cause));
-        if !is_late && self.busy_since.is_none() {
+        if !is_late && self.starved_since.is_none() && self.get_cause() != Some(SlowCpu) {
             return;
         }
         let needs_disk_delay = self.exceeds_floor(SlowDisk, 2);

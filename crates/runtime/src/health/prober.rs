@@ -128,10 +128,13 @@ impl LinkProber {
         was_pending || is_quick
     }
 
-    pub fn take_lost_count(&mut self) -> u8 {
+    /// Returns the probes that were lost in the last slot. Without answers they slow down or lack a
+    /// live peer, so those that were not sent count as lost if the link `has_heavy_loss`.
+    pub fn take_lost_count(&mut self, has_heavy_loss: bool) -> u8 {
         let lost_count = self.lost_count.max(0);
         self.lost_count -= lost_count;
-        lost_count.cast_unsigned()
+        let is_unanswered = self.unanswered_count > 2 * MAX_LOST_COUNT as u32;
+        if has_heavy_loss && is_unanswered { MAX_LOST_COUNT } else { lost_count }.cast_unsigned()
     }
 
     /// Tries in turn the best peer, one without a queue, and one in the same rack, which needs no uplink.

@@ -100,7 +100,7 @@ struct Site {
 
 fn create_parameters(node_count: usize) -> Parameters {
     let mut parameters = Parameters {
-        seed: std::env::var("CELLSWARM_SEED").map_or(0, |seed| seed.parse().unwrap()),
+        seed: read_seed(),
         node_count,
         max_disk_latency: to_duration(40),
         log_bytes: 1 << 20,
@@ -218,14 +218,8 @@ fn check_host(degradation: Degradation, rate_per_node: usize) {
     site.degrade_node(3, degradation);
     site.run_load(ONSET_DURATION);
     assert_eq!(site.count_hosted_cells(3), 0, "{:?}", site.simulation.get_statistics(3).delays);
-    match site.get_cause(3) {
-        Some(cause) => assert!(degradation.list_causes().contains(&cause), "{cause:?}"),
-        // Such a link can drop every report, and then the board counts as dead.
-        None if degradation == Degradation::VerySlowLink => {
-            assert!(site.simulation.get_membership(0).list_live_peers().len() < 6)
-        }
-        None => panic!("the node is not degraded"),
-    }
+    let cause = site.get_cause(3).expect("the node is not degraded");
+    assert!(degradation.list_causes().contains(&cause), "{cause:?}");
     let activation_count = site.count_activations_at(3);
     let interval = site.run_load(10 * SECOND);
     assert_eq!(site.count_activations_at(3), activation_count, "cells have returned");
@@ -622,6 +616,21 @@ fn slower_board_sheds_some_cells_without_oscillation() {
     assert!(move_count < 3 * initial_count / 2, "{move_count} moves of {initial_count} cells");
     assert_p99_latency(&site.simulation, &interval);
     site.finish_run(&[]);
+}
+
+/// The board is not saturated, so its inputs wait for less than the floor of `slow_cpu`.
+#[test]
+fn board_that_needs_four_times_as_long_for_its_work_loses_its_cells() {
+    let mut site = Site::with_uniform_load(create_parameters(7), 25);
+    site.ingresses.retain(|&node| node != 3);
+    site.simulation
+        .set_board_fault(3, BoardFault { cpu_slowdown: Some(4.5), ..BoardFault::default() });
+    site.run_load(ONSET_DURATION);
+    assert_eq!(site.get_cause(3), Some(DegradationCause::SlowCpu));
+    assert_eq!(site.count_hosted_cells(3), 0);
+    let interval = site.run_load(10 * SECOND);
+    site.assert_load_held(&interval);
+    site.finish_run(&[3]);
 }
 
 #[test]
