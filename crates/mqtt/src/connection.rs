@@ -250,6 +250,7 @@ impl Connection {
 
     fn handle_signals(&mut self, context: &Context) -> Result<(), CloseReason> {
         let session = &self.link.session;
+        let is_stateful = self.termination.has_declared_will || self.link.record.is_persistent();
         for signal in session.take_signals(context) {
             match signal {
                 Signal::Shutdown => {
@@ -262,7 +263,11 @@ impl Connection {
                     self.termination.will = None;
                     return Err(CloseReason::new_takeover());
                 }
-                Signal::VerifyOwnership => _ = self.link.record.request_verification(),
+                Signal::VerifyStatefulOwnership if !is_stateful => {}
+                Signal::VerifyStatelessOwnership if is_stateful => {}
+                Signal::VerifyOwnership
+                | Signal::VerifyStatefulOwnership
+                | Signal::VerifyStatelessOwnership => _ = self.link.record.request_verification(),
                 Signal::CatalogChanged if session.credential.is_revoked() => {
                     return Err(CloseReason::new(
                         DisconnectReasonCode::NotAuthorized,

@@ -9,6 +9,14 @@ use cellswarm_types::{CellError, ErrorCode};
 pub const OPERATION_TIMEOUT: Duration = Duration::from_millis(DEFAULT_TIMEOUT_MS);
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_DOUBLING_COUNT: u32 = 4;
+/// A cell's first calls after an outage end within this time.
+pub const RECOVERY_DURATION: Duration = Duration::from_secs(3);
+
+/// Returns the delay of work on a session record that nothing waits for. After an outage, that work of
+/// all nodes would otherwise saturate the few hosts of the records while their other cells recover.
+pub fn draw_recovery_delay() -> Duration {
+    RECOVERY_DURATION.mul_f64(rand::random_range(1.0..2.0))
+}
 
 /// Returns the randomized, exponentially growing delay after `retry_count` earlier retries.
 pub fn compute_retry_delay(retry_count: u32) -> Duration {

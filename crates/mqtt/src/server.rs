@@ -1,16 +1,18 @@
 //! The state that all MQTT connections of a node share.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cellswarm_control::{Control, Deadline, MemoryBudget};
 use cellswarm_membership::Incarnation;
 use cellswarm_types::memory::STALLED_PUBLISH_BYTES;
 use cellswarm_types::{
-    CellError, CellName, CellResult, ErrorCode, Operation, ReplicaId, SwarmTime,
+    CellError, CellName, CellResult, ErrorCode, MessageId, Operation, ReplicaId, Request, SwarmTime,
 };
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::announcements::AnnouncementCache;
@@ -19,10 +21,13 @@ use crate::epoch::ConnectionEpoch;
 use crate::handshake::{Refusal, accept_client};
 use crate::metrics::MqttMetrics;
 use crate::peers::{Notifications, SuccessorQueries};
-use crate::retry::{OPERATION_TIMEOUT, compute_retry_delay, is_temporary_failure};
+use crate::retry::{
+    OPERATION_TIMEOUT, RECOVERY_DURATION, compute_retry_delay, draw_recovery_delay,
+    is_temporary_failure,
+};
 use crate::route_table::RouteTable;
 use crate::session::{Registry, Signal};
-use crate::session_store::{LocalWills, Sweeper, persist_local_wills, start_sweeps};
+use crate::session_store::{ClientKey, LocalWills, Sweeper, persist_local_wills, start_sweeps};
 use crate::will::FinishedWillCalls;
 use crate::wire::{ByteStream, PacketStream};
 
@@ -48,6 +53,8 @@ pub struct MqttServer {
     routes: Mutex<Arc<RouteTable>>,
     /// When this node or another member last became alive.
     last_return_time: Mutex<Instant>,
+    /// When this node last regained a majority of the members.
+    majority_return_time: Mutex<Option<Instant>>,
 }
 
 impl MqttServer {
@@ -67,6 +74,7 @@ impl MqttServer {
             local_wills: LocalWills::default(),
             announcements: AnnouncementCache::default(),
             last_return_time: Mutex::new(Instant::now()),
+            majority_return_time: Mutex::default(),
             finished_will_calls: FinishedWillCalls::default(),
             notifications: Notifications::default(),
             successor_queries: SuccessorQueries::default(),
@@ -102,15 +110,27 @@ impl MqttServer {
         let count_live_members =
             || self.control.get_members().iter().filter(|member| member.is_alive()).count();
         let mut live_count = count_live_members();
+        let mut is_in_minority = self.control.node().is_in_minority();
+        let mut verification_time = None;
         while !self.shutdown.is_cancelled() {
             tokio::select! {
                 () = self.shutdown.cancelled() => {}
+                Some(()) = OptionFuture::from(verification_time.map(sleep_until)) => {
+                    verification_time = None;
+                    self.registry.signal_all_clients(Signal::VerifyStatelessOwnership);
+                }
                 Ok(()) = catalog.changed() => self.registry.signal_all_clients(Signal::CatalogChanged),
                 // A node raises its incarnation when it learns that others considered it failed.
                 Ok(()) = members.changed() => {
                     if std::mem::replace(&mut incarnation, self.get_incarnation()) != incarnation {
-                        self.registry.signal_all_clients(Signal::VerifyOwnership);
+                        self.registry.signal_all_clients(Signal::VerifyStatefulOwnership);
+                        verification_time.get_or_insert(Instant::now() + draw_recovery_delay());
                         live_count = 0;
+                    }
+                    let was_in_minority = is_in_minority;
+                    is_in_minority = self.control.node().is_in_minority();
+                    if was_in_minority && !is_in_minority {
+                        *self.majority_return_time.lock() = Some(Instant::now());
                     }
                     if std::mem::replace(&mut live_count, count_live_members()) < live_count {
                         *self.last_return_time.lock() = Instant::now();
@@ -127,6 +147,15 @@ impl MqttServer {
     /// True if a record may just have regained its majority, and still lack connections.
     pub(crate) fn has_member_recently_returned(&self) -> bool {
         self.last_return_time.lock().elapsed() < RECORD_UPDATE_DURATION
+    }
+
+    /// True while this node sees no majority of the members, and for a short time afterwards.
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.control.node().is_in_minority()
+            || self
+                .majority_return_time
+                .lock()
+                .is_some_and(|time| time.elapsed() < RECOVERY_DURATION)
     }
 
     /// Returns the routes of this node's current catalog.
@@ -164,9 +193,14 @@ impl MqttServer {
     pub(crate) async fn confirm_catalog_at_cell(
         &self,
         cell: CellName,
+        client_key: ClientKey,
         deadline: Deadline,
     ) -> CellResult {
-        let result = self.control.submit_operation(cell, Operation::GetVersion, deadline).await;
+        // The read counts toward the client's share of the node. Anonymous calls would otherwise wait
+        // behind the reads of all devices after an outage.
+        let message_id = Some(MessageId::new(client_key.get_sender_id(), 0));
+        let request = Request { message_id, ..Request::new(cell, Operation::GetVersion) };
+        let result = self.control.node().submit(request, deadline.get_remaining_time()).await;
         while !result.as_ref().is_err_and(is_temporary_failure) && !self.has_required_catalog() {
             if deadline.get_remaining_time().is_zero() {
                 return Err(ErrorCode::Unavailable.with_message("this node's catalog is outdated"));

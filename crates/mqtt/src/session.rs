@@ -27,6 +27,10 @@ pub enum Signal {
     CutOff = 16,
     /// The client has a later connection, which its record may lack.
     Superseded = 32,
+    /// Like `VerifyOwnership`, for the connections with a will or a persistent session.
+    VerifyStatefulOwnership = 64,
+    /// The same for the other connections, whose records matter only to their successors.
+    VerifyStatelessOwnership = 128,
 }
 
 #[derive(Default)]
@@ -153,6 +157,8 @@ impl Session {
             Signal::Shutdown,
             Signal::CatalogChanged,
             Signal::VerifyOwnership,
+            Signal::VerifyStatefulOwnership,
+            Signal::VerifyStatelessOwnership,
             Signal::Isolated,
             Signal::CutOff,
         ];

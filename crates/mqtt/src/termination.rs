@@ -124,7 +124,7 @@ impl Termination {
         if !link.record.is_unanswered() {
             server.local_wills.remove_entry_if(*client_key, self.connection_id, |_| true);
         } else if server.local_wills.abandon_entry(*client_key, self.connection_id) {
-            server.sweeper.schedule_client_sweep(*client_key, Duration::ZERO);
+            server.sweeper.schedule_abandoned_sweep(*client_key, self.has_declared_will);
         }
     }
 
@@ -283,7 +283,11 @@ impl Termination {
             will_delay_seconds: self.will.as_ref().map(|will| will.delay_seconds),
             ..connected
         };
-        retry_transient(|| record.replace_owner(&connected, &owner)).await?;
+        match self.will {
+            Some(_) => retry_transient(|| record.replace_owner(&connected, &owner)).await?,
+            // Nothing follows a success or a conflict, so no read needs to tell them apart.
+            None => retry_transient(|| record.write_owner(&connected, &owner)).await?,
+        }
         Ok(Some(owner))
     }
 }

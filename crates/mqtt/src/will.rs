@@ -244,7 +244,8 @@ impl Will {
             if may_have_stale_routes {
                 let (cell, deadline) =
                     (requests[0].cell.clone(), Deadline::after(OPERATION_TIMEOUT));
-                let read = server.confirm_catalog_at_cell(cell, deadline).await;
+                let read =
+                    server.confirm_catalog_at_cell(cell, connection.client_key, deadline).await;
                 if read.is_err_and(|error| is_temporary_failure(&error))
                     || server.get_routes().revision != routes.revision
                 {

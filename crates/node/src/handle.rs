@@ -172,6 +172,11 @@ impl NodeHandle {
         knowledge.get_required_version(batch_time + state.clock.0.elapsed())
     }
 
+    /// Returns the recent share of the time in which the event loop has run or waited for a CPU.
+    pub fn get_utilization(&self) -> f32 {
+        self.shared.lock_state().utilization
+    }
+
     pub fn get_zone(&self) -> Option<String> {
         self.shared.lock_state().zone.clone()
     }

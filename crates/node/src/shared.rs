@@ -55,6 +55,7 @@ pub struct MutableState {
     pub catalog_knowledge: (Timestamp, CatalogKnowledge),
     /// The number of further members without which this node would see no majority.
     pub majority_margin: usize,
+    pub utilization: f32,
     /// This node's zone, and whether it sees a majority of that.
     pub zone: Option<String>,
     pub has_zone_majority: bool,
@@ -94,6 +95,7 @@ impl Shared {
                 clock: (Instant::now(), ClockReading::from_timestamp(Timestamp(0))),
                 catalog_knowledge: Default::default(),
                 majority_margin: 0,
+                utilization: 0.0,
                 zone: None,
                 has_zone_majority: false,
             }),

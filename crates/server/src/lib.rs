@@ -6,6 +6,7 @@
 mod call_slots;
 mod conversion;
 mod http;
+mod initial_limit;
 mod lifecycle;
 mod listener;
 mod logging;

@@ -104,7 +104,7 @@ async fn serve_clients(
     mqtt_listener: Option<TcpListener>,
     address_task: AddressTask,
 ) -> Result<()> {
-    _ = state.control.refresh_all_shards(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
+    _ = state.control.refresh_at_startup(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
     let http_listener = http_socket.listen(LISTEN_BACKLOG).context("cannot listen on --http")?;
     tracing::info!(address = %http_listener.local_addr()?, "serving HTTP");
     let has_mqtt = mqtt_listener.is_some();

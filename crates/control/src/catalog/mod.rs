@@ -21,6 +21,7 @@ mod golden;
 mod refresh;
 mod shard;
 mod snapshot;
+mod startup;
 mod update;
 
 use std::sync::Arc;

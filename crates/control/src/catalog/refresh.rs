@@ -81,15 +81,6 @@ impl Control {
         Ok(self.get_catalog())
     }
 
-    /// Like [`Self::refresh_catalog`], for the token shards too.
-    pub async fn refresh_all_shards(&self, deadline: Deadline) -> Result<(), CellError> {
-        self.refresh_catalog(deadline).await?;
-        for shard in Shard::list_all() {
-            self.fetch_listed_shard(shard, deadline).await?;
-        }
-        Ok(())
-    }
-
     pub(super) async fn serve_refresh_requests(self: Arc<Self>) {
         let state = &self.catalog.refresh;
         let count_members = || self.get_members().len().max(1) as u32;

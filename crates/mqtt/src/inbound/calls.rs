@@ -300,10 +300,11 @@ impl CallQueue {
         let pending = &mut self.calls[index];
         pending.state = CallState::Probing;
         let (sequence, cell) = (pending.sequence, pending.call.request.cell.clone());
-        let server = session.server.clone();
+        let (server, client_key) = (session.server.clone(), session.client_key);
         let results = self.results.get_or_insert_with(unbounded_channel).0.clone();
         tokio::spawn(async move {
-            let probe = server.confirm_catalog_at_cell(cell, Deadline::after(CALL_TIMEOUT));
+            let probe =
+                server.confirm_catalog_at_cell(cell, client_key, Deadline::after(CALL_TIMEOUT));
             tokio::select! {
                 () = results.closed() => {}
                 result = probe => drop(results.send((sequence, result))),

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use cellswarm_api::headers;
 use cellswarm_control::{Call, Catalog, Credential, Deadline, build_message_id};
-use cellswarm_types::{
-    CellError, CellName, ErrorCode, MessageId, Request, SenderId, SenderKind, SwarmTime,
-};
+use cellswarm_types::{CellError, CellName, ErrorCode, MessageId, Request, SenderKind, SwarmTime};
 use futures_util::FutureExt;
 use rmqtt_codec::types::Publish;
 use smallvec::SmallVec;
@@ -70,7 +68,7 @@ impl ResolvedCall {
                 predecessor,
             },
             retry_window: Some(sequence - oldest_sequence),
-            ..MessageId::new(SenderId(xxh3_64(&client_key.0)), sequence)
+            ..MessageId::new(client_key.get_sender_id(), sequence)
         };
         Request { message_id: Some(message_id), ..self.request.clone() }
     }

@@ -27,7 +27,7 @@ use bytes::Bytes;
 use cellswarm_control::{Control, Deadline};
 use cellswarm_types::{
     CellError, CellId, CellName, ClockInstant, ClockReading, ErrorCode, KeyState, Operation,
-    ReplicaId, StatePage, codec,
+    ReplicaId, SenderId, StatePage, codec,
 };
 pub use claim::{Claim, ClaimRequest};
 pub use local_wills::{LocalWill, LocalWills, persist_local_wills};
@@ -36,7 +36,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use sweep::{Sweeper, start_sweeps};
 pub use writer::{RecordEvent, RecordWriter, Revision};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub use zone_copy::{ZoneCopy, replace_zone_copy};
 
 use crate::epoch::ConnectionEpoch;
@@ -65,6 +65,11 @@ impl ClientKey {
         let token_hash = xxh3_64_with_seed(token_key.as_bytes(), swarm_id);
         let client_hash = xxh3_64_with_seed(client_id.as_bytes(), token_hash);
         Self((u128::from(token_hash) << 64 | u128::from(client_hash)).to_be_bytes())
+    }
+
+    /// Returns the sender of the client's publishes that have no message ID.
+    pub fn get_sender_id(self) -> SenderId {
+        SenderId(xxh3_64(&self.0))
     }
 
     pub fn get_shard_index(self) -> usize {
@@ -297,13 +302,18 @@ impl Record {
             .map(drop)
     }
 
-    /// Replaces the owner `expected` with `owner`. It can be repeated after an unknown outcome.
-    pub async fn replace_owner(&self, expected: &Owner, owner: &Owner) -> Result<(), CellError> {
+    /// Replaces the owner `expected` with `owner`. Fails with `conflict` if an earlier attempt has done so.
+    pub async fn write_owner(&self, expected: &Owner, owner: &Owner) -> Result<(), CellError> {
         let mut writes = vec![(self.build_key(KeyKind::Owner), Some(encode_value(owner)))];
         if owner.will_delay_seconds.is_none() {
             writes.push((self.build_key(KeyKind::Will), None));
         }
-        match self.write_values(Some(expected), writes).await {
+        self.write_values(Some(expected), writes).await
+    }
+
+    /// Like [`Self::write_owner`], but it can be repeated after an unknown outcome.
+    pub async fn replace_owner(&self, expected: &Owner, owner: &Owner) -> Result<(), CellError> {
+        match self.write_owner(expected, owner).await {
             Err(error) if error.code == ErrorCode::Conflict => self.verify_owner(owner).await,
             result => result,
         }

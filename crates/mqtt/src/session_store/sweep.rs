@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::local_wills::store_abandoned_entries;
 use super::{ClientKey, KeyKind, Owner, Record, SHARD_COUNT, list_owners};
 use crate::MqttServer;
+use crate::retry::draw_recovery_delay;
 use crate::will::{EndedConnection, Will};
 
 /// Gives a failed node's clients time to reconnect, which discards their wills.
@@ -34,6 +35,8 @@ struct SweepRequest {
     time: Instant,
     /// Holds at most one more than [`MAX_SINGLE_READS`].
     clients: Vec<ClientKey>,
+    /// False if no will can be due, so that the sweep may wait for the end of a recovery.
+    is_urgent: bool,
 }
 
 /// The next sweep of each shard by this node.
@@ -48,13 +51,25 @@ impl Default for Sweeper {
 impl Sweeper {
     /// Sweeps the record of the client after `delay`, or earlier.
     pub fn schedule_client_sweep(&self, client_key: ClientKey, delay: Duration) {
-        self.schedule_sweep(client_key.get_shard_index(), &[client_key], delay);
+        self.schedule_sweep(client_key.get_shard_index(), &[client_key], delay, true);
     }
 
-    fn schedule_sweep(&self, shard_index: usize, clients: &[ClientKey], delay: Duration) {
+    /// Sweeps the record of a client whose connection has ended unrecorded.
+    pub fn schedule_abandoned_sweep(&self, client_key: ClientKey, has_will: bool) {
+        self.schedule_sweep(client_key.get_shard_index(), &[client_key], Duration::ZERO, has_will);
+    }
+
+    fn schedule_sweep(
+        &self,
+        shard_index: usize,
+        clients: &[ClientKey],
+        delay: Duration,
+        is_urgent: bool,
+    ) {
         let time = Instant::now() + delay;
         self.0[shard_index].send_modify(|next| {
-            let next = next.get_or_insert(SweepRequest { time, clients: Vec::new() });
+            let next = next.get_or_insert(SweepRequest { time, clients: Vec::new(), is_urgent });
+            next.is_urgent |= is_urgent;
             next.time = next.time.min(time);
             for client_key in clients {
                 if next.clients.len() <= MAX_SINGLE_READS && !next.clients.contains(client_key) {
@@ -64,8 +79,7 @@ impl Sweeper {
         });
     }
 
-    /// Returns the clients for which the sweep was requested.
-    async fn wait_until_due(&self, shard_index: usize) -> Vec<ClientKey> {
+    async fn wait_until_due(&self, shard_index: usize) -> SweepRequest {
         let mut next = self.0[shard_index].subscribe();
         loop {
             let time = next.borrow_and_update().as_ref().map(|request| request.time);
@@ -75,7 +89,7 @@ impl Sweeper {
                 Some(_) => {}
             }
         }
-        self.0[shard_index].send_replace(None).map(|request| request.clients).unwrap_or_default()
+        self.0[shard_index].send_replace(None).expect("only this task removes the request")
     }
 }
 
@@ -92,7 +106,7 @@ async fn schedule_assigned_shards(server: Arc<MqttServer>) {
         sleep(RECONNECTION_GRACE_PERIOD).await;
         // A change during the sleep remains unseen, so it causes a further round.
         for index in (0..SHARD_COUNT).filter(|&index| is_assigned(&server, index)) {
-            server.sweeper.schedule_sweep(index, &[], Duration::ZERO);
+            server.sweeper.schedule_sweep(index, &[], Duration::ZERO, true);
         }
         if let Ok(Err(_)) = timeout(PERIODIC_SWEEP_INTERVAL, members.changed()).await {
             return;
@@ -128,8 +142,12 @@ impl Shard {
     async fn run_sweeps(self) {
         let mut last_complete_sweep = Instant::now();
         loop {
-            let clients = self.server.sweeper.wait_until_due(self.index).await;
+            let sweeper = &self.server.sweeper;
+            let SweepRequest { clients, is_urgent, .. } = sweeper.wait_until_due(self.index).await;
             if self.server.control.get_genesis().is_err() {
+                continue;
+            } else if !is_urgent && self.server.is_recovering() {
+                sweeper.schedule_sweep(self.index, &clients, draw_recovery_delay(), false);
                 continue;
             }
             let is_complete = last_complete_sweep.elapsed() >= PERIODIC_SWEEP_INTERVAL;
@@ -138,7 +156,7 @@ impl Shard {
                 Ok(()) => {}
                 Err(error) => {
                     tracing::debug!(shard = self.index, %error, "cannot sweep MQTT sessions");
-                    self.server.sweeper.schedule_sweep(self.index, &clients, RETRY_INTERVAL);
+                    sweeper.schedule_sweep(self.index, &clients, RETRY_INTERVAL, is_urgent);
                 }
             }
         }
@@ -173,9 +191,11 @@ impl Shard {
         let server = &self.server;
         let (is_assigned, local_node) =
             (is_assigned(server, self.index), server.control.node().get_replica_id());
-        let clients = &[clients, &store_abandoned_entries(server, self.index).await?].concat();
+        let mut all_clients = store_abandoned_entries(server, self.index).await?;
+        all_clients.retain(|client_key| !clients.contains(client_key));
+        all_clients.extend(clients);
         let (mut ended, mut connected) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (client_key, owner) in self.read_owners(clients, is_assigned).await? {
+        for (client_key, owner) in self.read_owners(&all_clients, is_assigned).await? {
             if !is_assigned && owner.node != local_node {
                 continue;
             } else if owner.disconnect_time.is_some() {

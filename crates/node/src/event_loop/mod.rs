@@ -301,6 +301,7 @@ impl EventLoop {
     fn publish_clock(&self, batch_time: Instant) {
         let mut state = self.shared.lock_state();
         state.clock = (batch_time, self.runtime.read_clock());
+        state.utilization = self.runtime.get_utilization();
         state.catalog_knowledge =
             (self.to_timestamp(batch_time), self.runtime.get_membership().get_catalog_knowledge());
     }
