@@ -31,6 +31,8 @@ from test_delivery_faults import (
 
 # The limit of a failover.
 OUTAGE_SECONDS = 5
+# The first packet ID of the blocks that a session record assigns.
+MIN_EXCHANGE_ID = 0x8000
 
 
 def store_sessions(connect_raw, name, qos):
@@ -67,13 +69,15 @@ def test_a_queued_command_survives_a_resumption_in_an_outage(swarm, connect_raw)
         assert client.receive_payloads_until('"level"') == ['"dose"', '"level"']
 
 
-def test_a_value_that_waits_for_a_command_delays_no_other_cell(swarm, connect_raw):
+@pytest.mark.parametrize("has_packet_ids", [True, False])
+def test_a_value_that_waits_for_a_command_delays_no_other_cell(swarm, connect_raw, has_packet_ids):
     failed_nodes = swarm.nodes[2:5]
     doser, relay = [find_cell(swarm, failed_nodes, keeps_majority=True) for _ in range(2)]
     clients = store_sessions(connect_raw, "+", 2)
-    # A wildcard gets the packet IDs for a cell with its first command.
-    swarm.emit_events(doser, ("dose", 0, ONE_SHOT))
-    expect_payloads(clients, "0")
+    # A wildcard gets the packet IDs for a cell with its first command, if the record answers.
+    if has_packet_ids:
+        swarm.emit_events(doser, ("dose", 0, ONE_SHOT))
+        expect_payloads(clients, "0")
     close_clients(swarm, clients)
     swarm.emit_events(doser, ("dose", 1, ONE_SHOT), ("level", 2))
     with pause_nodes(failed_nodes):
@@ -81,11 +85,18 @@ def test_a_value_that_waits_for_a_command_delays_no_other_cell(swarm, connect_ra
         assert swarm.read_metric("provisional_connections_total") > 0
         doses = [client.receive_publish() for client in clients]
         assert {dose.payload for dose in doses} == {"1"}
+        # A dose without such an ID has had its single attempt, so no value waits for it.
+        pairs = list(zip(clients, doses, strict=True))
+        waiting = [(client, dose) for client, dose in pairs if dose.packet_id >= MIN_EXCHANGE_ID]
+        assert (len(waiting) == len(clients)) == has_packet_ids
+        for client, dose in pairs:
+            if dose.packet_id < MIN_EXCHANGE_ID:
+                assert client.receive_publish().payload == "2"
         swarm.emit_events(relay, ("power", 3))
         expect_payloads(clients, "3")
-        for client, dose in zip(clients, doses, strict=True):
+        for client, dose in waiting:
             client.send_acknowledgement(PUBREC, dose.packet_id)
-        expect_payloads(clients, "2")
+        expect_payloads([client for client, _ in waiting], "2")
 
 
 def test_commands_wait_for_the_record_again_once_no_value_waits(swarm, connect_raw):
