@@ -1,0 +1,65 @@
+# What the last cells waited for after a heal or a blackout
+
+## Problem
+
+On 300 boards, the last cell answered 4.7 s after a heal and 6.4 s after its majority had returned from a blackout. The promise is 5 s, and the targets are 2.5 and 3 s.
+[Earlier traces](bad-hour.md#heals-and-blackouts) had blamed the ingress's backlog and the rollback check. Both were only a part.
+
+## Questions for several machines
+
+What does each of the slowest calls wait for at full size? Does the 100-board blackout that once took 10.9 s still do so on real processes? Does target C hold with the merged changes?
+
+## Method
+
+A temporary build logged every request of over 150 ms with its copies and replies, each node's messages by kind twice a second, and each path that became overloaded.
+It was optimized, without LTO or a profile. All runs are `device-site.toml` without cards on 8-core VMs, one run each, with 5 to 7% steal time on average and up to 27% on one VM.
+Each row of runs had its own VMs. The changes within a row were not timed separately, so the table of causes gives the count that each one changed.
+
+| Build | VMs | Heal: median; p99; worst, s | Blackout |
+| --- | --- | --- | --- |
+| c4a88e2 | 10 | 1.83; 2.85; 3.98 | 1.30; 4.14; 5.50 |
+| With 1 to 4 below | 13 | 1.30; 2.63; 3.71 | 1.33; 3.62; 4.64 |
+| With 5 and 6 too | 12 | 1.62; 2.61; 3.60 | 1.48; 3.80; 5.67 |
+
+## Causes
+
+| | Finding | Change | Effect |
+| --- | --- | --- | --- |
+| 1 | The five slowest cells of the blackout had an old host that was in its rollback check. It answered pings but no claim query, so pre-votes timed out for up to 2.4 s. | Such a host counts as not claiming. | No such trace remained. |
+| 2 | After a heal, a lost packet cost 1.4 to 2.6 s: slow pongs multiplied the timeout by six, and each added a pause of 0.8 s. | The multiplier applies only as far as answers are late too, and the pause not at all. | The first repetition follows after 0.2 to 0.8 s. |
+| 3 | The first boards each waited 2.4 s, because with 32 witnesses among 300 they are rarely witnesses of each other. | Any verified peer can report the missing witnesses. | The longest check of the boards that started in the first three seconds fell from 3.6, 2.6 and 1.6 s to 2.7, 2.0 and 1.0 s. |
+| 4 | 272 of 288 boards served no client for their first 1.0 to 1.3 s, while they tried to read a catalog without a majority. | The revision of the running peers then suffices. | |
+| 5 | The burst after a heal fills two port queues, which is 150 to 190 ms. 650 paths took that for an overload, fell to 1,500 bytes/s, and needed 3 s to recover. Calls that an old host relayed on such a path waited that long. | The threshold is 250 ms. A path with a backlog doubles its rate within a few reports if few others have a queue. | 143 such paths; 151 reports with a backlog instead of 1,136 |
+| 6 | Each board made about 200 operations on session records, all at 64 hosts, whose queues reached 0.6 s. | A sweep read each client twice, and a conflict was verified although nothing depended on it. Sweeps and verifications without a will or persistent session wait for 3 to 6 s. | 17 scans per board in the 3 s after the heal instead of 110 |
+| 7 | A board in its rollback check got 800 pings in its first half second, which took half of its quota. | Peers ping it every 400 ms, and it announces the end of the check. | |
+| 8 | MQTT's reads that confirm the catalog counted as anonymous calls. Those of clients then waited 1.1 s behind them, and publishes 0.6 s. | Each counts toward its device. | |
+| 9 | A board that has just started gets 1,500 to 3,400 pre-votes for 250 cells. | One confirmation of a failure for all cells of a host | |
+
+A board that had started early and was four times slower had once taken 240 devices. A board above 70% utilization now takes no more than it had. That has only a unit test, and no run had such a board again.
+
+## What failed
+
+- **Shorter timeouts at any load.** On 90 boards at 91% of their quota, an unscaled first timeout raised the late messages from 3.2 to 5.9%. Change 2 therefore applies only below a utilization of 35%, and after a heal.
+- **Not counting resumed requests toward their sender** was in the second run, and left the calls' wait as it was. Change 8 replaced it.
+- **A shorter rollback check** was rejected on paper, twice. A peer could certify that it has fetched a silent witness's evidence since the node stopped. But only the node's own disk says when that was, and a partition
+  that changes sides makes the certificate stale. The uptime of the operating system would bound it, except for files that an operator restores. Promises that are synced during the check and withheld until its end would save about 0.5 s, which is not enough.
+
+## The blackout of 100 boards
+
+`disorderly-blackout.toml` has 170 devices with message IDs per board. It cannot set clocks back. With changes 1 to 6 on 12 VMs, the worst of its 24 returns took 7.2 s, and the strip loss 4.9 s.
+The calls above 5 s waited in, or were refused by, two ingresses on a VM with 43% steal time. Their cells had had a host for 5 s. Each of those boards had accepted over 220 connections and refused 1,450 to 2,450 more.
+
+## Slow CPUs
+
+A board with a quarter of its quota often had no verdict, and 4% of its cells' messages stayed late. It used as much CPU time as its peers, which counted as load, and shed just enough cells to keep its waits below the floor.
+Its utilization was 0.6 to 1.0, and its peers' 0.07. The verdict now compares those. With a threshold of 0.7, four of five such boards had it after 2.7 to 3.2 s. The fifth stayed at 0.6 for 19 s, so the threshold is 0.5.
+
+## Tests that were weaker or marginal
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `cell_of_a_node_stays_in_its_zone…` allowed 6 s | The `Create` to the first member was lost, so the next one hosted the cell. The ingress now repeats it. | No wait; 20 of 20 seeds |
+| `very_slow_link` accepted a dead board | No report arrived, and the probes slowed down. The gaps in the peers' packet numbers now show that the node's own link is at fault. | A verdict within 5 s; 30 of 30 seeds, against 12 of 20 |
+| `test_a_value_that_waits…` lacked a wildcard's first command | That command has a single attempt by design. | Both cases run, and each client's order is exact. |
+| `black_hole::host_is_on_time_at_a_high_load`, `slower_board…` | Not reproduced | 40 of 40 seeds on c4a88e2 |
+| The uplink with a shallow queue | It had ignored `CELLSWARM_SEED`. In the worst seed, the late calls end 9.5 s after the heal, while cells still catch up their followers. | 0.2 to 0.6% late with 11 seeds, and 1.0% with one. Not fixed. |
