@@ -64,6 +64,8 @@ const CONGESTED_BATCH_INTERVAL: Duration = Duration::from_millis(120);
 const SATURATED_LINK_BATCH_INTERVAL: Duration = Duration::from_millis(80);
 /// A longer delta would occupy the link for so long that the node counts as congested.
 const MAX_DELAYED_DELTA_BYTES: usize = 4 << 10;
+/// A longer delta shares its packet with few others.
+const MAX_QUIET_DELTA_BYTES: usize = 512;
 /// The longest wait for a majority that answers pings.
 const MAX_VOTE_WAIT: Duration = Duration::from_secs(5);
 /// The same for a change that needs a transfer, which a new ballot would void. That transfer may be
@@ -102,6 +104,9 @@ pub(crate) struct Host {
     proposed_at: Timestamp,
     /// True if the last proposal was short and had several versions, unlike a sequential client's.
     gains_from_merging: bool,
+    /// True if the last proposal had one small change, and followed a pause. A second change is then
+    /// mostly a coincidence, so its wait for a third would rarely save a proposal.
+    is_quiet: bool,
     /// `None` until the adopted value has been examined.
     pending_work: Option<PendingWork>,
     outbox: Option<Box<OutboxSender>>,
@@ -150,6 +155,7 @@ impl Host {
             senders: SenderCache::default(),
             proposed_at: Timestamp::default(),
             gains_from_merging: false,
+            is_quiet: false,
             pending_work: PendingWork::from_status(&record.header().status),
             outbox: None,
             inbox: None,
@@ -327,6 +333,9 @@ impl Host {
                 SATURATED_LINK_BATCH_INTERVAL.div_duration_f32(context.now - self.proposed_at);
             self.gains_from_merging = self.version > self.replication.proposed_version() + 1
                 && delta.len() as f32 * merge_factor <= MAX_DELAYED_DELTA_BYTES as f32;
+            self.is_quiet = self.version == self.replication.proposed_version() + 1
+                && delta.len() <= MAX_QUIET_DELTA_BYTES
+                && context.now - self.proposed_at > BATCH_INTERVAL;
             self.replication.propose(context, record, self.version, status, delta);
             self.proposed_at = context.now;
         }
@@ -422,7 +431,7 @@ impl Host {
 
     fn get_proposal_time(&self, context: &Context, record: &Record) -> Timestamp {
         let saves_bytes = context.node.is_link_saturated && self.gains_from_merging;
-        if self.replication.commit_waiting_since().is_none() && !saves_bytes {
+        if (self.replication.commit_waiting_since().is_none() || self.is_quiet) && !saves_bytes {
             context.now
         } else if context.node.scheduler.needs_larger_batches(context.now, record.cell) {
             self.proposed_at + CONGESTED_BATCH_INTERVAL

@@ -104,6 +104,20 @@ fn follower_that_has_missed_an_election_gets_full_batches_and_votes_again() {
 }
 
 #[test]
+fn quiet_cell_proposes_two_changes_at_once_and_merges_further_ones() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.run_for(100);
+    let initial_record_count = cluster.nodes[0].environment.log.len();
+    let record_counts = [(); 4].map(|()| {
+        cluster.submit_request(0, create_call(CELL, "append_quietly", "c"));
+        let node = &mut cluster.nodes[0];
+        node.protocol.advance(&mut node.environment);
+        node.environment.log.len() - initial_record_count
+    });
+    assert_eq!(record_counts, [1, 2, 2, 2]);
+}
+
+#[test]
 fn saturated_link_merges_more_changes_and_does_not_delay_a_sequential_client() {
     let [free, saturated] = [false, true].map(|is_saturated| {
         let mut cluster = ScriptedCluster::with_active_host();
