@@ -274,13 +274,19 @@ def pause_majority(swarm, includes_catalog):
                 return
 
 
+def wait_for_stall(client):
+    """PUBACK 2 shows that the node has read the earlier publishes. Those stall after a second."""
+    client.expect_acknowledgement(PUBACK, 2)
+    time.sleep(1)
+
+
 def test_runs_publishes_after_one_that_gains_a_route_while_it_waits(swarm, connect_raw):
     client = connect_raw("gateway", -1, is_clean=True)
     with pause_majority(swarm, includes_catalog=False) as (unavailable_name, healthy_name):
         topic = f"{unavailable_name}/sensor/ph/state"
         client.send_publish(topic, 7, qos=1)
         client.send_publish(f"stat/{healthy_name}/POWER", "ON", qos=1, packet_id=2)
-        client.expect_acknowledgement(PUBACK, 2)
+        wait_for_stall(client)
         swarm.run_command(f"route add log --topic {topic} --cell recorder/log --method record")
         client.send_publish(f"stat/{healthy_name}/POWER", "OFF", qos=1, packet_id=3)
         client.expect_acknowledgement(PUBACK, 3)
@@ -294,7 +300,7 @@ def fill_call_window(client, unavailable_name, healthy_name):
     for packet_id in range(100, 165):
         client.send_publish(f"cells/recorder/{unavailable_name}/emit", "[]", 1, packet_id)
     client.send_publish(f"cells/recorder/{healthy_name}/emit", "[]", qos=1, packet_id=2)
-    client.expect_acknowledgement(PUBACK, 2)
+    wait_for_stall(client)
 
 
 def connect_with_available_record(connect_raw, healthy_name):
