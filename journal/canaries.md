@@ -40,6 +40,7 @@ and a stamp in the chunk and a count in the catalog fence them; `modules/collect
 - A removal of a type is undone if a cell appears meanwhile. A log showed chunks deleted before their removal had returned, so that
   undo could have restored deployments without modules. The catalog now pins them until the removal is final.
 - Random timing did not hit the race. `stores_a_module_again…` holds a deployment at its second chunk until the first is deleted.
+  It passed 10 of 10 runs, and failed without the check of the count.
 
 A deleted chunk leaves a dormant replica, like any deleted cell.
 
@@ -58,6 +59,8 @@ If that statement is false, keys that it did not write are converted twice.
 
 ## Open
 
+- The cost for a type without a canary, one atomic increment and a few comparisons in each run, was not measured.
+- No test deletes a module that 0.5.0 has stored, undoes the removal of a type during a deletion, or runs `recover` during a canary.
 - A canary that raises `stateVersion` is not undone by one command. That needs a hook in the later module that converts back.
 - `errors --deployment` filters in the command line, so it reads every failing cell of the type.
 - `apply` does not order a canary by its sends, and does not count it in the catalog's size together with the other changes.

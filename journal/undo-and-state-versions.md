@@ -31,7 +31,7 @@ Code of version 1 is deployed again after version 2 has converted liters to mill
 | --- | --- |
 | Every write stores the code's version | The state still has milliliters, and the next upgrade multiplies them again. |
 | The version never falls | A hook that converts back runs at each further deployment, and the next upgrade does not convert. |
-| It falls only if the hook has changed the state | Built. It is wrong only for a hook that writes something else, such as a counter, and leaves the format. |
+| It falls only if the hook has changed the state | Built first, and [replaced](canaries.md#a-falling-stateversion): the next upgrade did not convert what the earlier code had written. |
 
 ## Variables of `apply`
 

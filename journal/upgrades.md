@@ -43,11 +43,9 @@ One number covers all formats, and each node stores two values of it: what it wr
   could store a new value on an unmarked disk. It now refuses a session until it has stored the mark.
 - **The supported version is asked for, not gossiped.** `finalize` needs a fresh answer from each member anyway.
 
-The test-only next version is a run-time switch of builds with debug assertions, like the mutations. A Cargo feature
-would give two executables, at the cost of compiling every crate above `types` again in each CI run. With the switch off,
-the same decoders reject the new formats: the value entries panic, as they would in a real earlier release. What the
-switch cannot show is an accidental difference between two builds. The golden files and the run with the previous
-release's binary cover that.
+The test-only next version was first a run-time switch of one executable, to save a build. It is now a Cargo feature, so the
+earlier build lacks its code, as a real release would. The second build took 12 CPU-minutes on a loaded machine.
+A smaller optimization level was not tried, because these tests have deadlines.
 
 ## Results
 
@@ -60,6 +58,10 @@ timer and a send, and all three counts were exact. A wait includes the client's 
 | 6 | 24 | 3,167 | 0.15 s | 70 s |
 | 24 | 96 | 22,754 | 0.51 s | 131 s |
 | 24, on later code | 96 | 23,706 | 0.90 s | 132 s |
+| 24, on two builds | 96 | 22,212 | 0.45 s | 126 s |
+
+On two builds, at a load average above 100, the form with 6 nodes passed 10 of 10 runs, with a longest wait of 0.41 s.
+The three other tests of that file also passed 10 of 10, and the history with devices and rules its one run.
 
 The nodes were processes without a board's limits. With a build that wrote the next value format before `finalize`, a node
 of the earlier version panicked, so the test can fail.
@@ -82,5 +84,5 @@ of the earlier version panicked, so the test can fail.
   gets the mark only from the catalog or its next handshake.
 - `reboot --together` does not check free space before the permission. A board without it exits and changes nothing.
 - The check of a waiting node's release is its answer alone: `--expect-version` is compared after the conversion.
-- Untested: a waiting node's discovery beacon, a conversion under the real systemd watchdog, and MQTT sessions through a rolling upgrade.
+- Untested: a waiting node's discovery beacon, and a conversion under the real systemd watchdog.
 - The test-only version and the golden placements do not cover cells that a placement rule selects.
