@@ -60,7 +60,7 @@ timer and a send, and all three counts were exact. A wait includes the client's 
 | 24, on later code | 96 | 23,706 | 0.90 s | 132 s |
 | 24, on two builds | 96 | 22,212 | 0.45 s | 126 s |
 
-On two builds, at a load average above 100, the form with 6 nodes passed 10 of 10 runs, with a longest wait of 0.41 s.
+On two builds, at a load average above 100, the form with 6 nodes passed 10 of 10 runs, with a longest wait of 0.42 s.
 The three other tests of that file also passed 10 of 10, and the history with devices and rules its one run.
 
 The nodes were processes without a board's limits. With a build that wrote the next value format before `finalize`, a node
