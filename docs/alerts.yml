@@ -88,3 +88,34 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Requests to the sink {{ $labels.sink }} fail. See `cellswarm sink list` and the nodes' logs."
+      - alert: CellswarmSinkGap
+        expr: sum by (sink) (increase(cellswarm_sink_gaps_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The sink {{ $labels.sink }} has missed events that their cells no longer store."
+      - alert: CellswarmPublishesLost
+        expr: sum(increase(cellswarm_mqtt_lost_publishes_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: MQTT publishes were acknowledged and had no effect. Run `cellswarm route drops`.
+      - alert: CellswarmSequencesRefused
+        expr: sum(increase(cellswarm_mqtt_refused_sequences_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A device repeats old sequences. Run `cellswarm route drops`, then `cellswarm client reset-sequence`.
+      - alert: CellswarmCommandsMissed
+        expr: sum(increase(cellswarm_mqtt_event_gaps_total[15m])) + sum(increase(cellswarm_mqtt_unconfirmed_commands_total[15m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A device has missed events, or may have missed a command. Run `cellswarm route drops`.
+      - alert: CellswarmSessionsEvicted
+        expr: sum(increase(cellswarm_mqtt_evicted_sessions_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Offline MQTT sessions were deleted for lack of room. Give each device a stable client ID.
+      - alert: CellswarmTimeUnverified
+        expr: min(cellswarm_time_verified) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Calendar timers may run at the wrong time. Run `cellswarm time`, then `cellswarm time set`.

@@ -5,6 +5,7 @@
 mod addresses;
 mod cell_errors;
 mod cells;
+mod clients;
 mod deployments;
 mod error;
 mod events;
@@ -28,6 +29,7 @@ pub use addresses::*;
 pub use cell_errors::*;
 pub use cells::*;
 pub use cellswarm_types::CellPattern;
+pub use clients::*;
 pub use deployments::*;
 pub use error::*;
 pub use events::*;

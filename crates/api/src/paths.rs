@@ -29,6 +29,8 @@ pub const LOGS: &str = "/v1/logs";
 pub const CELL_TIMER: &str = "/v1/cells/{type}/{name}/timers/{timer}";
 /// `POST` makes a failed timer due and returns [`crate::CellVersion`].
 pub const CELL_TIMER_RETRY: &str = "/v1/cells/{type}/{name}/timers/{timer}/retry";
+/// `DELETE` discards the sender's sequences and returns [`crate::SenderReset`].
+pub const CELL_SENDER: &str = "/v1/cells/{type}/{name}/senders/{sender}";
 /// `GET` with [`crate::FailingCellQuery`] returns [`crate::FailingCellList`].
 pub const ERRORS: &str = "/v1/errors";
 /// `GET` with [`crate::CellStateQuery`] returns [`crate::QueryPage`].
@@ -120,6 +122,10 @@ pub const PLACEMENT_RULE: &str = "/v1/placement/{name}";
 pub const ROUTES: &str = "/v1/routes";
 /// `PUT` with [`crate::Route`] returns the same. `DELETE` returns the removed route.
 pub const ROUTE: &str = "/v1/routes/{name}";
+/// `GET` with [`crate::ClientQuery`] returns [`crate::ClientList`].
+pub const CLIENTS: &str = "/v1/clients";
+/// `DELETE` with [`crate::ForceQuery`] returns the deleted [`crate::ClientInfo`].
+pub const CLIENT: &str = "/v1/clients/{id}";
 /// `GET` returns [`crate::DropList`].
 pub const MQTT_DROPS: &str = "/v1/mqtt/drops";
 /// `PUT` with [`crate::KeyRotationRequest`] returns [`crate::KeyRotationStatus`].

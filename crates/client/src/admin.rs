@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
-    CellInfo, CellList, CellListQuery, CellStateQuery, CellVersion, DeploymentInfo,
-    FailingCellList, FailingCellQuery, History, HistoryQuery, MemberList, QueryPage, SeriesList,
-    StateList, StateQuery, StateRestorationQuery, TypeList, headers,
+    CellInfo, CellList, CellListQuery, CellStateQuery, CellVersion, ClientInfo, ClientList,
+    ClientQuery, DeploymentInfo, FailingCellList, FailingCellQuery, History, HistoryQuery,
+    MemberList, QueryPage, SenderReset, SeriesList, StateList, StateQuery, StateRestorationQuery,
+    TypeList, headers,
 };
 use cellswarm_types::{CanarySelector, CellName, ErrorCode, validate_identifier};
 use hyper::Method;
@@ -176,13 +177,59 @@ impl Client {
         self.administer_cell(cell, Method::DELETE, path).await
     }
 
+    /// Returns the MQTT clients in order of ID: all, or those that are offline or contain `search`.
+    /// The timeout applies to each page.
+    pub async fn list_clients(
+        &self,
+        offline: bool,
+        search: Option<&str>,
+    ) -> Result<ClientList, ClientError> {
+        let mut query = ClientQuery { offline, search: search.map(str::to_owned), after: None };
+        let mut list = ClientList { is_complete: true, ..ClientList::default() };
+        loop {
+            let page: ClientList = self.get_json(&append_query(paths::CLIENTS, &query)).await?;
+            list.clients.extend(page.clients);
+            list.is_complete &= page.is_complete;
+            list.unreachable_nodes.extend(page.unreachable_nodes);
+            list.unavailable_cell_count += page.unavailable_cell_count;
+            query.after = page.next;
+            if query.after.is_none() {
+                list.clients.sort_by(|left, right| left.client_id.cmp(&right.client_id));
+                list.unreachable_nodes.sort();
+                list.unreachable_nodes.dedup();
+                return Ok(list);
+            }
+        }
+    }
+
+    /// Deletes the MQTT client whose ID or key is `id`. Unless `is_forced`, a connected one is a `conflict`.
+    pub async fn delete_client(
+        &self,
+        id: &str,
+        is_forced: bool,
+    ) -> Result<ClientInfo, ClientError> {
+        let path = format_path(paths::CLIENT, &[id]) + if is_forced { FORCE_QUERY } else { "" };
+        self.send_bytes(Method::DELETE, &path, Bytes::new()).await
+    }
+
+    /// Makes `cell` discard the sequences of `sender`, once.
+    pub async fn reset_sender(
+        &self,
+        cell: &CellName,
+        sender: &str,
+    ) -> Result<SenderReset, ClientError> {
+        let path =
+            format_path(paths::CELL_SENDER, &[cell.type_name(), cell.instance_name(), sender]);
+        self.administer_cell(cell, Method::DELETE, path).await
+    }
+
     /// Sends a request with a message ID, so that it takes effect at most once.
-    async fn administer_cell(
+    async fn administer_cell<T: DeserializeOwned>(
         &self,
         cell: &CellName,
         method: Method,
         path: String,
-    ) -> Result<CellVersion, ClientError> {
+    ) -> Result<T, ClientError> {
         let version = match self.get_version(cell).await {
             // The request would create a deleted cell in order to store this error.
             Ok(0) => {
@@ -208,14 +255,14 @@ impl Client {
     }
 
     /// Sends a request with a message ID. `cell` has reached `version`.
-    async fn send_write(
+    async fn send_write<T: DeserializeOwned>(
         &self,
         cell: &CellName,
         version: u64,
         method: Method,
         path: &str,
         body: Bytes,
-    ) -> Result<CellVersion, ClientError> {
+    ) -> Result<T, ClientError> {
         let identity = Identity::Assigned(self.sender.lease_sequence(cell.id(), version));
         let add_headers = |request| add_id_headers(request, &identity);
         parse_json(&self.send_request(method, path, body, add_headers).await?)

@@ -29,6 +29,8 @@ pub enum Resource<'a> {
     AnyCellOf(&'a str),
     Cell(&'a CellName),
     Method(&'a CellName, &'a str),
+    /// Data of the whole site, which a token that is limited to types or cells must not see.
+    AllCells,
 }
 
 impl<'a> From<Option<&'a str>> for Resource<'a> {
@@ -132,6 +134,9 @@ impl Credential {
                 if !is_allowed(&self.grant.methods, |name| name == method) =>
             {
                 format!("does not cover the method \"{method:.80}\"")
+            }
+            Resource::AllCells if !(self.grant.types.is_empty() && self.grant.cells.is_empty()) => {
+                "is limited to some types or cells".into()
             }
             _ => return Ok(()),
         };

@@ -234,6 +234,7 @@ impl Connection {
 
     pub async fn close_connection(self: Box<Self>, result: Result<(), CloseReason>) {
         let Self { mut link, mut publishes, outbound, output_memory, termination, .. } = *self;
+        link.session.record_close();
         publishes.receipts.restore_uncompleted(&mut link.record);
         let final_updates = outbound.map(|mut outbound| {
             // The client may reach no other node before its values expire.
@@ -342,6 +343,7 @@ impl Connection {
     fn read_packets(&mut self, context: &mut Context) -> Result<ReadState, CloseReason> {
         if self.read_state == ReadState::Throttled {
             self.last_read_time = self.link.now;
+            self.link.session.record_contact(self.link.now);
         }
         for _ in 0..MAX_PACKETS_PER_POLL {
             if !self.link.packets.has_response_capacity() {
@@ -370,12 +372,13 @@ impl Connection {
             else {
                 return Ok(ReadState::AwaitingClient);
             };
+            let Some(packet) = packet else { return Ok(ReadState::Closed) };
+            self.link.session.record_contact(self.link.now);
             match packet {
-                None => return Ok(ReadState::Closed),
-                Some(Packet::Disconnect(disconnect)) => {
+                Packet::Disconnect(disconnect) => {
                     return self.handle_disconnect(&disconnect).map(|()| ReadState::Closed);
                 }
-                Some(packet) => self.handle_packet(packet, header, intake)?,
+                packet => self.handle_packet(packet, header, intake)?,
             }
             self.publishes.poll_resolution(context, &mut self.link);
             self.publishes.release_packet_memory();

@@ -243,12 +243,8 @@ async fn admit_client(
     let credential = authenticate_client(server, connect, refusal).await?;
     packets.record_authentication();
     server.control.wait_for_clocks().await;
-    let client_id = match &*connect.client_id {
-        "" => &format!("auto-{:016x}", rand::random::<u64>()),
-        client_id => client_id,
-    };
-    let session =
-        Session::new(server.clone(), credential, server.control.get_genesis()?.swarm_id, client_id);
+    let swarm_id = server.control.get_genesis()?.swarm_id;
+    let session = Session::new(server.clone(), credential, swarm_id, &connect.client_id);
     Ok(open_session(session.into(), connect, arrival).await?)
 }
 
@@ -377,7 +373,7 @@ async fn open_session(
         }
     };
     let is_persistent = expiry_seconds > 0 || is_session_present;
-    session.register_epoch(epoch);
+    session.record_acceptance(epoch, expiry_seconds > 0);
     let termination = Termination {
         connection_id,
         epoch,

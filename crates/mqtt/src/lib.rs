@@ -8,6 +8,7 @@
 //! the client's replicated record, or in a consumer of the cell that has emitted the command.
 
 mod announcements;
+mod client_list;
 mod connection;
 mod drops;
 mod epoch;

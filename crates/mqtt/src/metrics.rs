@@ -14,6 +14,10 @@ pub struct MqttMetrics {
     pub skipped_deliveries: Counter,
     pub event_gaps: Counter,
     pub committed_publishes: Counter,
+    pub evicted_sessions: Counter,
+    unconfirmed_commands: Counter,
+    lost_publishes: Counter,
+    refused_sequences: Counter,
     publishes: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
@@ -29,6 +33,10 @@ impl Default for MqttMetrics {
             skipped_deliveries: Counter::default(),
             event_gaps: Counter::default(),
             committed_publishes: publishes.get_or_create_owned(&[("outcome", "committed")]),
+            evicted_sessions: Counter::default(),
+            unconfirmed_commands: Counter::default(),
+            lost_publishes: Counter::default(),
+            refused_sequences: Counter::default(),
             publishes,
         }
     }
@@ -37,6 +45,19 @@ impl Default for MqttMetrics {
 impl MqttMetrics {
     pub fn record_dropped_publish(&self, reason: &'static str) {
         self.publishes.get_or_create(&[("outcome", reason)]).inc();
+        // An alert needs series that start at 0, because `increase` misses the first value of a new one.
+        match reason {
+            "duplicate" | "empty_retained" | "connection_closed" => {}
+            "already_applied" | "sequence_reused" | "sequence_expired" => {
+                _ = self.refused_sequences.inc()
+            }
+            _ => _ = self.lost_publishes.inc(),
+        }
+    }
+
+    pub fn record_skipped_delivery(&self, reason: &'static str) {
+        self.skipped_deliveries.inc();
+        self.unconfirmed_commands.inc_by((reason == "unconfirmed").into());
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
@@ -57,7 +78,23 @@ impl MqttMetrics {
             ),
             ("deliveries", "Events sent to subscribers", &self.deliveries),
             ("skipped_deliveries", "Events that were not sent", &self.skipped_deliveries),
-            ("event_gaps", "Subscribers that skipped to the current value", &self.event_gaps),
+            ("event_gaps", "Reports that a subscriber has missed events", &self.event_gaps),
+            (
+                "unconfirmed_commands",
+                "Commands that may not have arrived",
+                &self.unconfirmed_commands,
+            ),
+            (
+                "lost_publishes",
+                "Publishes that were unroutable, invalid or failed",
+                &self.lost_publishes,
+            ),
+            (
+                "refused_sequences",
+                "Publishes with an old or reused sequence",
+                &self.refused_sequences,
+            ),
+            ("evicted_sessions", "Sessions deleted for lack of room", &self.evicted_sessions),
         ] {
             registry.register(name, description, counter.clone());
         }

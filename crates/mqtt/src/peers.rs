@@ -1,6 +1,7 @@
 //! The calls between the MQTT servers of different nodes.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::MqttServer;
 use crate::announcements::Announcement;
+use crate::client_list::{ClientPosition, ConnectionReport};
 use crate::epoch::ConnectionEpoch;
 use crate::retry::compute_retry_delay;
 use crate::session::Signal;
@@ -82,6 +84,7 @@ enum PeerRequest {
     /// Returns what this node's replica stores of the client's record.
     ReadReplicaCopy(ClientKey),
     ReadAnnouncement(ClientKey),
+    ListConnections(RangeInclusive<ClientPosition>),
 }
 
 impl MqttServer {
@@ -135,6 +138,9 @@ impl MqttServer {
             }
             PeerRequest::ReadAnnouncement(client_key) => {
                 encode_value(&self.get_announcement(client_key))
+            }
+            PeerRequest::ListConnections(range) => {
+                encode_value(&self.registry.list_connections(&range))
             }
             PeerRequest::ListDrops => encode_value(&self.drops.lock().list_drops()),
         }
@@ -203,7 +209,7 @@ impl MqttServer {
         self.call_peer(relay, request, QUERY_TIMEOUT).await.unwrap_or(false)
     }
 
-    fn list_live_nodes(&self) -> Vec<ReplicaId> {
+    pub(crate) fn list_live_nodes(&self) -> Vec<ReplicaId> {
         let members = self.control.get_members();
         let live_members = members.iter().filter(|member| member.is_alive());
         live_members.map(|member| member.profile.replica).collect()
@@ -299,6 +305,15 @@ impl MqttServer {
         clients: Vec<ClientKey>,
     ) -> Result<Vec<ClientKey>, CellError> {
         self.call_peer(node, PeerRequest::SelectConnected(clients), QUERY_TIMEOUT).await
+    }
+
+    pub(crate) async fn query_connections(
+        &self,
+        node: ReplicaId,
+        range: RangeInclusive<ClientPosition>,
+        timeout: Duration,
+    ) -> Result<Vec<ConnectionReport>, CellError> {
+        self.call_peer(node, PeerRequest::ListConnections(range), timeout).await
     }
 
     pub(crate) async fn query_replica_copy(

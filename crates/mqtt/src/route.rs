@@ -1,7 +1,8 @@
 //! One validated route.
 
 use cellswarm_api::Route;
-use cellswarm_types::{CellError, CellName, ErrorCode, validate_identifier};
+use cellswarm_types::{CellError, CellName, ErrorCode, SenderId, validate_identifier};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::pattern::{Captures, Pattern};
 use crate::route_history::RouteChange;
@@ -68,6 +69,12 @@ impl CompiledRoute {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Two routes can turn one publish into two calls to one cell, which need distinct IDs.
+    pub fn qualify_sender(&self, sender: SenderId) -> SenderId {
+        let hash_name = |name: &String| SenderId(xxh3_64_with_seed(name.as_bytes(), sender.0));
+        self.name.as_ref().map_or(sender, hash_name)
     }
 
     pub fn is_event_route(&self) -> bool {

@@ -89,6 +89,10 @@ impl RouteTable {
         })
     }
 
+    pub fn list_method_routes(&self) -> impl Iterator<Item = &CompiledRoute> {
+        self.routes.iter().filter(|route| !route.is_event_route())
+    }
+
     pub fn list_event_routes(&self) -> impl Iterator<Item = &CompiledRoute> {
         self.routes.iter().filter(|route| route.is_event_route())
     }

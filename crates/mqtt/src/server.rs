@@ -7,7 +7,8 @@ use cellswarm_control::{Control, Deadline, MemoryBudget};
 use cellswarm_membership::Incarnation;
 use cellswarm_types::memory::STALLED_PUBLISH_BYTES;
 use cellswarm_types::{
-    CellError, CellName, CellResult, ErrorCode, MessageId, Operation, ReplicaId, Request, SwarmTime,
+    CellError, CellName, CellResult, ErrorCode, MessageId, Operation, ReplicaId, Request, SenderId,
+    SwarmTime,
 };
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::announcements::AnnouncementCache;
+use crate::client_list::MAX_CONCURRENT_PAGES;
 use crate::drops::{DropReason, DropTable};
 use crate::epoch::ConnectionEpoch;
 use crate::handshake::{Refusal, accept_client};
@@ -49,6 +51,7 @@ pub struct MqttServer {
     pub(crate) notifications: Notifications,
     pub(crate) successor_queries: SuccessorQueries,
     pub(crate) termination_permits: Semaphore,
+    pub(crate) listing_permits: Semaphore,
     pub(crate) stalled_publish_budget: MemoryBudget,
     routes: Mutex<Arc<RouteTable>>,
     /// When this node or another member last became alive.
@@ -71,6 +74,7 @@ impl MqttServer {
             drops: Mutex::default(),
             stalled_publish_budget: MemoryBudget::new(STALLED_PUBLISH_BYTES),
             termination_permits: Semaphore::new(MAX_CLOSED_CONNECTIONS),
+            listing_permits: Semaphore::new(MAX_CONCURRENT_PAGES),
             local_wills: LocalWills::default(),
             announcements: AnnouncementCache::default(),
             last_return_time: Mutex::new(Instant::now()),
@@ -166,6 +170,15 @@ impl MqttServer {
             *routes = Arc::new(RouteTable::new(&catalog));
         }
         routes.clone()
+    }
+
+    /// Returns the IDs under which a cell stores the sender `name`: its own, and one for each route.
+    pub fn list_sender_ids(&self, name: &str) -> Vec<SenderId> {
+        let (sender, routes) = (SenderId::from_name(name), self.get_routes());
+        let routed = routes.list_method_routes().map(|route| route.qualify_sender(sender));
+        let mut senders = Vec::from_iter(routed);
+        senders.dedup();
+        senders
     }
 
     /// Returns routes that have every change from before this call. Waits while the catalog has no

@@ -1,19 +1,24 @@
 //! The identity of one connection, and the registry through which its node signals it.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Context;
+use std::time::Duration;
 
+use cellswarm_api::ClientState;
 use cellswarm_control::Credential;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use crate::MqttServer;
+use crate::client_list::{ClientPosition, ConnectionReport};
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
-use crate::session_store::{ClientKey, Record};
+use crate::session_store::{ClientIdentity, ClientKey, LastContact, Owner, Record};
 
 #[derive(Clone, Copy)]
 pub enum Signal {
@@ -33,18 +38,36 @@ pub enum Signal {
     VerifyStatelessOwnership = 128,
 }
 
-#[derive(Default)]
 struct Signals {
     pending: AtomicU8,
     waker: AtomicWaker,
     /// Empty until the connection is accepted.
     epoch: OnceLock<ConnectionEpoch>,
+    client_label: Arc<str>,
+    credential: Arc<Credential>,
+    start_time: Instant,
+    /// From `start_time` to the last packet.
+    last_contact_ms: AtomicU64,
+    is_persistent: AtomicBool,
+    is_closed: AtomicBool,
 }
 
 impl Signals {
     fn raise_signal(&self, signal: Signal) {
         self.pending.fetch_or(signal as u8, Ordering::AcqRel);
         self.waker.wake();
+    }
+
+    fn get_identity(&self) -> ClientIdentity {
+        ClientIdentity {
+            client_id: self.client_label.to_string(),
+            token_name: self.credential.name().into(),
+        }
+    }
+
+    fn get_idle_time(&self) -> Duration {
+        let last_contact = Duration::from_millis(self.last_contact_ms.load(Ordering::Relaxed));
+        self.start_time.elapsed().saturating_sub(last_contact)
     }
 }
 
@@ -69,6 +92,26 @@ impl Registry {
     pub fn get_latest_epoch(&self, client_key: ClientKey) -> Option<ConnectionEpoch> {
         let clients = self.0.lock();
         clients.get(&client_key)?.iter().filter_map(|signals| signals.epoch.get().copied()).max()
+    }
+
+    /// Reports the accepted connections of the clients in `range`.
+    pub fn list_connections(
+        &self,
+        range: &RangeInclusive<ClientPosition>,
+    ) -> Vec<ConnectionReport> {
+        let (clients, mut reports) = (self.0.lock(), Vec::new());
+        for (&client_key, connections) in clients.iter() {
+            let accepted = connections.iter().filter(|signals| signals.epoch.get().is_some());
+            let listed = accepted.filter(|_| range.contains(&client_key.into()));
+            reports.extend(listed.map(|signals| ConnectionReport {
+                client_key,
+                identity: signals.get_identity(),
+                is_open: !signals.is_closed.load(Ordering::Relaxed),
+                is_persistent: signals.is_persistent.load(Ordering::Relaxed),
+                idle_ms: signals.get_idle_time().as_millis() as u64,
+            }));
+        }
+        reports
     }
 
     /// Signals the client's connections whose epoch is below `epoch`.
@@ -100,7 +143,9 @@ pub struct Session {
     pub credential: Arc<Credential>,
     pub client_key: ClientKey,
     /// The start of the client ID, for logs.
-    pub client_label: Box<str>,
+    pub client_label: Arc<str>,
+    /// False if this node has assigned the client ID.
+    pub has_client_id: bool,
     /// True if CONNACK reported a session without the record, and the client has not subscribed since.
     pub relies_on_stored_session: AtomicBool,
     signals: Arc<Signals>,
@@ -113,21 +158,57 @@ impl Session {
         swarm_id: u64,
         client_id: &str,
     ) -> Self {
+        let has_client_id = !client_id.is_empty();
+        let client_id = match has_client_id {
+            true => client_id,
+            false => &format!("auto-{:016x}", rand::random::<u64>()),
+        };
         let client_key = ClientKey::new(swarm_id, credential.catalog_key(), client_id);
-        let signals = Arc::<Signals>::default();
+        let client_label = Arc::<str>::from(format!("{client_id:.80}"));
+        let signals = Arc::new(Signals {
+            pending: 0.into(),
+            waker: AtomicWaker::new(),
+            epoch: OnceLock::new(),
+            client_label: client_label.clone(),
+            credential: credential.clone(),
+            start_time: Instant::now(),
+            last_contact_ms: 0.into(),
+            is_persistent: false.into(),
+            is_closed: false.into(),
+        });
         server.registry.0.lock().entry(client_key).or_default().push(signals.clone());
         Self {
             server,
             credential,
             client_key,
-            client_label: format!("{client_id:.80}").into(),
+            client_label,
+            has_client_id,
             relies_on_stored_session: false.into(),
             signals,
         }
     }
 
-    pub fn register_epoch(&self, epoch: ConnectionEpoch) {
+    pub fn record_acceptance(&self, epoch: ConnectionEpoch, is_persistent: bool) {
+        self.signals.is_persistent.store(is_persistent, Ordering::Relaxed);
         _ = self.signals.epoch.set(epoch);
+    }
+
+    pub fn record_contact(&self, now: Instant) {
+        let elapsed_ms = (now - self.signals.start_time).as_millis() as u64;
+        self.signals.last_contact_ms.store(elapsed_ms, Ordering::Relaxed);
+    }
+
+    pub fn record_close(&self) {
+        self.signals.is_closed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn get_identity(&self) -> ClientIdentity {
+        self.signals.get_identity()
+    }
+
+    pub fn build_last_contact(&self, state: ClientState, owner: &Owner) -> LastContact {
+        let clock = self.server.control.node().read_clock();
+        LastContact::new(state, owner, &clock, self.signals.get_idle_time())
     }
 
     pub fn get_record(&self) -> Record {
@@ -170,7 +251,7 @@ impl Session {
     }
 
     pub fn record_skipped_delivery(&self, topic: &str, reason: &DropReason) {
-        self.server.metrics.skipped_deliveries.inc();
+        self.server.metrics.record_skipped_delivery(reason.name);
         self.server.drops.lock().record_drop(&self.client_label, topic, reason);
     }
 }

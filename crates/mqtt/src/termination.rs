@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use cellswarm_api::ClientState;
 use cellswarm_types::{CellError, ErrorCode};
 use futures_util::FutureExt;
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode};
@@ -177,13 +178,20 @@ impl Termination {
     /// do not reconnect after that code.
     async fn verify_reason(&self, session: &Session, reason: CloseReason) -> CloseReason {
         let confirmation = session.confirm_takeover(self.connection_id, self.epoch);
-        if reason.code == DisconnectReasonCode::SessionTakenOver
-            && let Ok(Ok(false)) = timeout(CLOSE_TIMEOUT, confirmation).await
-        {
-            let message = "the swarm ended this connection during an outage; connect again";
-            return CloseReason::new(DisconnectReasonCode::ServerBusy, message);
+        if reason.code != DisconnectReasonCode::SessionTakenOver {
+            return reason;
         }
-        reason
+        match timeout(CLOSE_TIMEOUT, confirmation).await {
+            Ok(Ok(None)) => {
+                let message = "the swarm ended this connection during an outage; connect again";
+                CloseReason::new(DisconnectReasonCode::ServerBusy, message)
+            }
+            Ok(Ok(Some(owner))) if owner.is_deletion() => {
+                let message = "an operator has deleted this client";
+                CloseReason::new(DisconnectReasonCode::AdministrativeAction, message)
+            }
+            _ => reason,
+        }
     }
 
     /// Returns the delay after which a sweep must continue.
@@ -248,7 +256,7 @@ impl Termination {
         if (has_run_will || run_will(will, Some(owner)).await.is_ok())
             && session
                 .get_record()
-                .replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner })
+                .replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner }, None)
                 .await
                 .is_ok()
         {
@@ -283,10 +291,14 @@ impl Termination {
             will_delay_seconds: self.will.as_ref().map(|will| will.delay_seconds),
             ..connected
         };
+        let contact = (link.session.has_client_id || connected.expiry_seconds > 0)
+            .then(|| link.session.build_last_contact(ClientState::Disconnected, &owner));
         match self.will {
-            Some(_) => retry_transient(|| record.replace_owner(&connected, &owner)).await?,
+            Some(_) => {
+                retry_transient(|| record.replace_owner(&connected, &owner, contact)).await?
+            }
             // Nothing follows a success or a conflict, so no read needs to tell them apart.
-            None => retry_transient(|| record.write_owner(&connected, &owner)).await?,
+            None => retry_transient(|| record.write_owner(&connected, &owner, contact)).await?,
         }
         Ok(Some(owner))
     }

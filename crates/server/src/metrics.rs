@@ -81,12 +81,14 @@ fn register_server_metrics(registry: &mut Registry, state: &ServerState) {
     let live_count = members.iter().filter(|member| member.is_alive()).count();
     let degraded_count = members.iter().filter_map(|member| member.get_degradation()).count();
     let connections = &state.connection_limit;
+    let is_time_verified = state.control.node().read_clock().calendar.is_verified;
     let gauges = [
         ("connections", "Open client connections", connections.count_connections() as u64),
         ("max_connections", "Limit on client connections", connections.max_connections as u64),
         ("members", "Known members", members.len() as u64),
         ("live_members", "Members that gossip reports alive", live_count as u64),
         ("degraded_members", "Live members that are degraded", degraded_count as u64),
+        ("time_verified", "0 while calendar time is unverified", is_time_verified.into()),
         ("catalog_revision", "Revision of tokens and types", state.control.get_catalog().revision),
     ];
     register_rows(registry, ConstGauge::new, gauges);

@@ -129,6 +129,9 @@ pub enum Operation {
     ListSeries,
     /// Returns [`crate::history::HistorySamples`], or fails with `not_found`.
     ReadHistory(Box<crate::history::HistoryRange>),
+    /// Removes the deduplication entries of these plain senders. Returns their highest sequence as
+    /// `u64`, or fails with `not_found` if none has an entry.
+    ResetSenders { senders: Vec<crate::SenderId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +181,7 @@ impl Operation {
                 | Self::Delete { .. }
                 | Self::RetryTimer { .. }
                 | Self::CancelTimer { .. }
+                | Self::ResetSenders { .. }
         )
     }
 }

@@ -6,6 +6,7 @@ mod backup;
 mod bench;
 mod call;
 mod cell;
+mod client;
 mod completions;
 mod context;
 mod decommission;
@@ -105,6 +106,8 @@ pub enum Command {
     Token(token::Arguments),
     /// Add, list or remove routes between MQTT topics and cells
     Route(route::Arguments),
+    /// List or delete MQTT clients, or reset the sequence of a replaced device
+    Client(client::Arguments),
     /// Add, list or remove the rules that keep cells in a zone or on a node
     Placement(placement::Arguments),
     /// Add, list or remove the HTTP endpoints that cells send to, or that receive their events
@@ -156,6 +159,7 @@ impl Command {
             Self::Recover(arguments) => recover::run(arguments).await,
             Self::Token(arguments) => token::run(arguments).await,
             Self::Route(arguments) => route::run(arguments).await,
+            Self::Client(arguments) => client::run(arguments).await,
             Self::Placement(arguments) => placement::run(arguments).await,
             Self::Sink(arguments) => sink::run(arguments).await,
             Self::Address(arguments) => address::run(arguments).await,

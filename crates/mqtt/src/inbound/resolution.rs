@@ -230,9 +230,8 @@ fn parse_message_id(
         parse_number(find_property(headers::SINCE))?,
         parse_number(find_property(headers::RETRY_WINDOW))?,
     )?;
-    // Two routes can turn one publish into two calls to one cell, which need distinct IDs.
-    if let (Some(id), Some(name)) = (&mut message_id, &route.name) {
-        id.sender.0 = xxh3_64_with_seed(name.as_bytes(), id.sender.0);
+    if let Some(id) = &mut message_id {
+        id.sender = route.qualify_sender(id.sender);
     }
     Ok(message_id)
 }

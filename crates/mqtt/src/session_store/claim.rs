@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellswarm_api::ClientState;
 use cellswarm_types::{CellError, ErrorCode, SwarmTime};
 use parking_lot::Mutex;
 
@@ -65,19 +66,19 @@ impl MqttServer {
 }
 
 impl Session {
-    /// Reads whether a connection later than the one with `connection_id` and `epoch` has claimed
-    /// the record. A connection also loses its record to a sweep, or to an epoch that was stored
+    /// Returns the record's owner if it is a later connection than the one with `connection_id` and
+    /// `epoch`, or a deletion. A connection also loses its record to a sweep, or to an epoch that was stored
     /// before a restart of all nodes set the swarm clock back.
     pub async fn confirm_takeover(
         &self,
         connection_id: u64,
         epoch: ConnectionEpoch,
-    ) -> Result<bool, CellError> {
+    ) -> Result<Option<Owner>, CellError> {
         let owner: Option<Owner> = self.get_record().read_owner().await?;
-        Ok(owner.is_some_and(|owner| {
+        Ok(owner.filter(|owner| {
             owner.connection_id != connection_id
                 && owner.epoch >= epoch
-                && owner.is_process_alive(&self.server)
+                && (owner.is_deletion() || owner.is_process_alive(&self.server))
         }))
     }
 }
@@ -139,10 +140,15 @@ impl ClaimRequest {
             owner.session_id = ABSENT_SESSION_ID;
             owner.expiry_seconds = owner.will_delay_seconds.unwrap_or(0).min(self.expiry_seconds);
         }
-        let writes = vec![
+        let mut writes = vec![
             (record.build_key(KeyKind::Owner), Some(encode_value(&owner))),
             (record.build_key(KeyKind::Will), self.will.as_ref().map(encode_value)),
         ];
+        if self.session.has_client_id || self.expiry_seconds > 0 {
+            writes.push(record.build_identity_write(&self.session.get_identity()));
+            let contact = self.session.build_last_contact(ClientState::Connected, &owner);
+            writes.push(record.build_contact_write(&contact));
+        }
         *self.attempted_epoch.lock() = Some(owner.epoch);
         if let Some(other) = previous.filter(|other| other.connection_id != self.connection_id) {
             *self.previous_owner.lock() = Some(other);

@@ -47,7 +47,9 @@ impl Session {
             (owner.is_resumable(&clock), owner.session_id != owner.connection_id, Reverse(idle_ms))
         });
         for (key, owner) in owners.iter().take(EVICTION_COUNT) {
-            match (Record { control: control.clone(), client_key: *key }).delete_record(owner).await
+            match (Record { control: control.clone(), client_key: *key })
+                .delete_record(owner, false)
+                .await
             {
                 // Its client has returned, or another node has evicted it.
                 Err(error) if error.code == ErrorCode::Conflict => continue,
@@ -56,6 +58,7 @@ impl Session {
             if owner.is_resumable(&clock) {
                 let message = "this client's token has filled its room for sessions, so a disconnected one \
                                was deleted with its commands; give each device a stable client ID";
+                self.server.metrics.evicted_sessions.inc();
                 self.server.drops.lock().record_drop(
                     &self.client_label,
                     "#",

@@ -30,5 +30,6 @@ fn matches_the_golden_session_record() {
     ] {
         golden.add_bytes(format!("key {key:?}"), &encode_value(&(KeyKind::Entry, client, &key)));
     }
+    golden.add_bytes("key of the identity", &contacts::build_contact_deletions(client)[0].0);
     golden.assert_unchanged("sessions");
 }

@@ -9,6 +9,7 @@
 //! connection and no sweep that saw the older owner can change it.
 
 mod claim;
+mod contacts;
 mod eviction;
 #[cfg(test)]
 mod golden;
@@ -30,6 +31,7 @@ use cellswarm_types::{
     ReplicaId, SenderId, StatePage, codec,
 };
 pub use claim::{Claim, ClaimRequest};
+pub use contacts::{ClientIdentity, Contact, LastContact, read_contact_page};
 pub use local_wills::{LocalWill, LocalWills, persist_local_wills};
 pub use replica_copy::{RecordCopy, ReplicaCopy, read_local_copy};
 use serde::de::DeserializeOwned;
@@ -72,6 +74,11 @@ impl ClientKey {
         SenderId(xxh3_64(&self.0))
     }
 
+    pub fn has_client_id(self, client_id: &str) -> bool {
+        let key = u128::from_be_bytes(self.0);
+        xxh3_64_with_seed(client_id.as_bytes(), (key >> 64) as u64) == key as u64
+    }
+
     pub fn get_shard_index(self) -> usize {
         usize::from(self.0[15]) % SHARD_COUNT
     }
@@ -83,6 +90,7 @@ enum KeyKind {
     Owner,
     Will,
     Entry,
+    Contact,
 }
 
 /// Names one entry of a persistent session. Only disk format 5 and earlier ones write the entries for
@@ -303,8 +311,14 @@ impl Record {
     }
 
     /// Replaces the owner `expected` with `owner`. Fails with `conflict` if an earlier attempt has done so.
-    pub async fn write_owner(&self, expected: &Owner, owner: &Owner) -> Result<(), CellError> {
+    pub async fn write_owner(
+        &self,
+        expected: &Owner,
+        owner: &Owner,
+        contact: Option<LastContact>,
+    ) -> Result<(), CellError> {
         let mut writes = vec![(self.build_key(KeyKind::Owner), Some(encode_value(owner)))];
+        writes.extend(contact.map(|contact| self.build_contact_write(&contact)));
         if owner.will_delay_seconds.is_none() {
             writes.push((self.build_key(KeyKind::Will), None));
         }
@@ -312,19 +326,27 @@ impl Record {
     }
 
     /// Like [`Self::write_owner`], but it can be repeated after an unknown outcome.
-    pub async fn replace_owner(&self, expected: &Owner, owner: &Owner) -> Result<(), CellError> {
-        match self.write_owner(expected, owner).await {
+    pub async fn replace_owner(
+        &self,
+        expected: &Owner,
+        owner: &Owner,
+        contact: Option<LastContact>,
+    ) -> Result<(), CellError> {
+        match self.write_owner(expected, owner, contact).await {
             Err(error) if error.code == ErrorCode::Conflict => self.verify_owner(owner).await,
             result => result,
         }
     }
 
-    async fn delete_record(&self, expected: &Owner) -> Result<(), CellError> {
+    async fn delete_record(&self, expected: &Owner, keeps_contact: bool) -> Result<(), CellError> {
         let entries = self.read_entries().await?;
         let keys =
             entries.iter().map(|((session_id, key), _)| self.build_entry_key(*session_id, key));
         let keys = keys.chain([self.build_key(KeyKind::Owner)]);
-        self.write_values(Some(expected), keys.map(|key| (key, None)).collect()).await
+        let contact = contacts::build_contact_deletions(self.client_key);
+        let writes =
+            keys.map(|key| (key, None)).chain(contact.into_iter().filter(|_| !keeps_contact));
+        self.write_values(Some(expected), writes.collect()).await
     }
 }
 

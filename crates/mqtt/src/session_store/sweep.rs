@@ -5,10 +5,11 @@
 //! reads those singly, because after an outage all nodes would otherwise scan all shards. Concurrent
 //! sweeps are safe, because each write is conditional and a will has a fixed message ID.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellswarm_api::ClientState;
 use cellswarm_membership::{MIN_ZONE_MAJORITY, Mode};
 use cellswarm_types::{CellError, ErrorCode, ReplicaId};
 use futures_util::future::join_all;
@@ -17,8 +18,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::contacts::remove_expired_contacts;
 use super::local_wills::store_abandoned_entries;
-use super::{ClientKey, KeyKind, Owner, Record, SHARD_COUNT, list_owners};
+use super::{ClientKey, KeyKind, LastContact, Owner, Record, SHARD_COUNT, list_owners};
 use crate::MqttServer;
 use crate::retry::draw_recovery_delay;
 use crate::will::{EndedConnection, Will};
@@ -195,7 +197,13 @@ impl Shard {
         all_clients.retain(|client_key| !clients.contains(client_key));
         all_clients.extend(clients);
         let (mut ended, mut connected) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (client_key, owner) in self.read_owners(&all_clients, is_assigned).await? {
+        let owners = self.read_owners(&all_clients, is_assigned).await?;
+        let owned_clients = (is_assigned && is_complete).then(|| {
+            let clock = server.control.node().read_clock();
+            let retained = owners.iter().filter(|(_, owner)| !owner.is_deletable(&clock));
+            HashSet::from_iter(retained.map(|(client_key, _)| *client_key))
+        });
+        for (client_key, owner) in owners {
             if !is_assigned && owner.node != local_node {
                 continue;
             } else if owner.disconnect_time.is_some() {
@@ -209,7 +217,12 @@ impl Shard {
         ended.sort_by_key(|(_, owner)| owner.will_delay_seconds.is_none());
         let results =
             stream::iter(ended).map(|(client_key, owner)| self.settle_record(client_key, owner));
-        let results: Vec<_> = results.buffer_unordered(MAX_CONCURRENT_OPERATIONS).collect().await;
+        let mut results: Vec<_> =
+            results.buffer_unordered(MAX_CONCURRENT_OPERATIONS).collect().await;
+        if let Some(owned_clients) = owned_clients {
+            results
+                .push(remove_expired_contacts(&server.control, self.index, &owned_clients).await);
+        }
         // A conflict means that the client has reconnected, or that another sweep was first.
         let mut errors = results.into_iter().filter_map(Result::err);
         errors.find(|error| error.code != ErrorCode::Conflict).map_or(Ok(()), Err)
@@ -263,7 +276,8 @@ impl Shard {
             ..stored
         };
         if owner != stored {
-            record.replace_owner(&stored, &owner).await?;
+            let contact = LastContact::new(ClientState::Lost, &owner, &clock, Duration::ZERO);
+            record.replace_owner(&stored, &owner, Some(contact)).await?;
             server.notify_previous_owner(owner.node, client_key);
         }
         match owner.get_remaining_will_delay(&clock) {
@@ -280,9 +294,11 @@ impl Shard {
                     let connection = EndedConnection { client_key, epoch, owner, end_time: None };
                     will.run_calls(server, &connection).await?;
                 }
-                record.replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner }).await
+                record
+                    .replace_owner(&owner, &Owner { will_delay_seconds: None, ..owner }, None)
+                    .await
             }
-            None if owner.is_deletable(&clock) => record.delete_record(&owner).await,
+            None if owner.is_deletable(&clock) => record.delete_record(&owner, true).await,
             None => Ok(()),
         }
     }

@@ -32,6 +32,7 @@ mod sender_cache;
 mod sender_compaction;
 mod sender_entry;
 mod sender_log;
+mod sender_reset;
 mod sender_segment;
 mod sender_sweep;
 mod session_quota;

@@ -112,6 +112,7 @@ impl Transaction<'_> {
             Operation::Delete { .. }
             | Operation::RetryTimer { .. }
             | Operation::CancelTimer { .. }
+            | Operation::ResetSenders { .. }
                 if self.is_cell_empty() || self.is_cell_absent() =>
             {
                 self.mark_cell_absent();
@@ -121,6 +122,7 @@ impl Transaction<'_> {
             Operation::Delete { is_forced } => self.delete_cell(*is_forced).map(|()| Bytes::new()),
             Operation::RetryTimer { name } => self.retry_timer(name).map(|()| Bytes::new()),
             Operation::CancelTimer { name } => self.cancel_timer(name).map(|()| Bytes::new()),
+            Operation::ResetSenders { senders } => self.reset_senders(senders).map(encode_body),
             Operation::Resume => {
                 self.resume_pending_work();
                 Ok(Bytes::new())

@@ -12,15 +12,16 @@ use super::operations::MAX_SYSTEM_STATE_BYTES;
 
 const SESSION_TYPE: &str = "$session";
 /// A key of a record starts with one of this many kinds, followed by the hash of its token.
-const KEY_KIND_COUNT: u8 = 3;
+const KEY_KIND_COUNT: u8 = 4;
 const TOKEN_HASH_BYTES: usize = 8;
 /// With the entries of exchanges, a token may hold this multiple of what remains free.
 const EXCHANGE_SHARE_FACTOR: usize = 3;
 
-/// True for the key of a will (kind 1), or of an entry (kind 2) other than a filter (variant 0).
+/// True for the key of a will (kind 1), a contact (kind 3), or an entry (kind 2) other than a filter
+/// (variant 0).
 fn is_exchange_key(mut key: &[u8]) -> bool {
     match codec::decode_next::<(u8, [u8; 2 * TOKEN_HASH_BYTES])>(&mut key) {
-        Ok((1, _)) => true,
+        Ok((1 | 3, _)) => true,
         Ok((2, _)) => matches!(codec::decode_next::<(u64, u8)>(&mut key), Ok((_, 1..))),
         _ => false,
     }

@@ -33,7 +33,7 @@ fn needs_whole_state(operation: &Operation) -> bool {
         RestoreState(_) | Register { .. } | Lookup { .. } | ListCells { .. } => true,
         Call { .. } | Send(_) | GetSourceProgress { .. } => false,
         GetVersion | Inspect | RaiseGeneration { .. } | ReleaseSnapshot { .. } => false,
-        RetryTimer { .. } | CancelTimer { .. } | Resume => false,
+        RetryTimer { .. } | CancelTimer { .. } | ResetSenders { .. } | Resume => false,
         ReadEvents { .. } | AccessConsumer(_) | ListSeries | ReadHistory(_) => false,
     }
 }

@@ -165,13 +165,24 @@ async fn delete_cell(
     administer_cell(caller, cell, &headers, Operation::Delete { is_forced: force }).await
 }
 
-/// Submits a write that needs the scope `admin`, with the message ID in `headers`.
+/// Like [`submit_administration`], but returns only the version.
 pub async fn administer_cell(
     caller: Caller,
     cell: CellName,
     headers: &HeaderMap,
     operation: Operation,
 ) -> ApiResult<Json<CellVersion>> {
+    let version = submit_administration(caller, cell, headers, operation).await?.version;
+    Ok(Json(CellVersion { version }))
+}
+
+/// Submits a write that needs the scope `admin`, with the message ID in `headers`.
+pub async fn submit_administration(
+    caller: Caller,
+    cell: CellName,
+    headers: &HeaderMap,
+    operation: Operation,
+) -> ApiResult<Response> {
     // A cell can exist although its type is not deployed, and must still be deletable.
     let control = caller.authorize_resource(Scope::Admin, &cell)?;
     let request =
@@ -180,7 +191,7 @@ pub async fn administer_cell(
     if result.as_ref().is_err_and(|error| error.code == ErrorCode::UnknownCell) {
         control.require_type(cell.type_name(), caller.deadline).await?;
     }
-    Ok(Json(CellVersion { version: result?.version }))
+    Ok(result?)
 }
 
 /// Returns a committed version of a cell, for use as `Cell-Since`.

@@ -7,6 +7,7 @@ mod addresses;
 mod backup;
 mod cell_errors;
 mod cells;
+mod clients;
 mod dashboard;
 mod deployments;
 mod event_format;
@@ -47,6 +48,7 @@ fn merge_routers() -> ApiRouter {
         .merge(backup::create_router())
         .merge(cell_errors::create_router())
         .merge(cells::create_router())
+        .merge(clients::create_router())
         .merge(deployments::create_router())
         .merge(events::create_router())
         .merge(history::create_router())
