@@ -119,3 +119,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Calendar timers may run at the wrong time. Run `cellswarm time`, then `cellswarm time set`.
+      - alert: CellswarmAuditLogUnavailable
+        expr: cellswarm_audit_queued_entries > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Audit entries are only on the disk of {{ $labels.instance }}. Run `cellswarm status`."

@@ -318,3 +318,15 @@ def test_waits_for_a_deferred_reply(client):
     assert client.call("counter/deferring", "replyLater", {"delayMs": 300}) == "answered"
     with pytest.raises(cellswarm.ReplyExpiredError):
         client.call("counter/deferring", "replyLater", {"delayMs": 60_000, "expiresInMs": 100})
+
+
+def test_resets_a_sender_and_lists_clients_and_audit_entries(client):
+    for amount in [1, 2]:
+        client.send_message(Message("counter/reset", "add", b"%d" % amount, MessageId("a/b", 7)))
+        assert client.reset_sender("counter/reset", "a/b")["highest_sequence"] == 7
+    assert client.call("counter/reset", "add", 0) == 3
+    assert client.list_clients(offline=True) == {"clients": [], "is_complete": True}
+    with pytest.raises(cellswarm.NotFoundError):
+        client.delete_client("absent &?")
+    entries = client.list_audit_entries(since="1h", search="client")["entries"]
+    assert [entry["target"] for entry in entries] == ["absent &?", *["counter/reset"] * 2]

@@ -196,14 +196,73 @@ export class Client {
     return this.getJson(formatCellPath(cell));
   }
 
+  /** Returns the MQTT clients of all pages of `/v1/clients`. */
+  async listClients<T = unknown>({
+    offline = false,
+    search,
+  }: { offline?: boolean; search?: string } = {}): Promise<{ clients: T[]; isComplete: boolean }> {
+    const parameters = { offline: String(offline), search };
+    const [clients, isComplete] = await this.#readPages<T>("/v1/clients", "clients", parameters);
+    return { clients, isComplete };
+  }
+
+  /** Deletes an MQTT client and its session. A connected one needs `force`. */
+  deleteClient<T = unknown>(clientId: string, { force = false } = {}): Promise<T> {
+    const path = `/v1/clients/${encodeURIComponent(clientId)}?force=${String(force)}`;
+    return this.#requestJson("DELETE", path);
+  }
+
+  /** Makes `cell` discard the sequences of `sender`, once. */
+  async resetSender<T = unknown>(cell: string, sender: string): Promise<T> {
+    const { version } = await this.getJson<{ version: number }>(formatCellPath(cell, "version"));
+    return this.#requestJson("DELETE", formatCellPath(cell, "senders", sender), undefined, {
+      "Cell-Sender": crypto.randomUUID(),
+      "Cell-Sequence": "0",
+      "Cell-Since": String(version),
+    });
+  }
+
+  /** Returns the entries of all pages of `/v1/audit`, the newest first. */
+  async listAuditEntries<T = unknown>(
+    filters: { since?: string; caller?: string; search?: string; cause?: string } = {},
+  ): Promise<{ entries: T[]; isComplete: boolean }> {
+    const parameters = { ...filters, limit: "1000" };
+    const [entries, isComplete] = await this.#readPages<T>("/v1/audit", "entries", parameters);
+    return { entries, isComplete };
+  }
+
+  async #readPages<T>(
+    path: string,
+    field: "clients" | "entries",
+    parameters: Record<string, string | undefined>,
+  ): Promise<[rows: T[], isComplete: boolean]> {
+    type Page = Record<typeof field, T[]> & { is_complete: boolean; next: string | null };
+    const query = new URLSearchParams();
+    for (const [name, value] of Object.entries(parameters)) {
+      if (value !== undefined) query.set(name, value);
+    }
+    let [rows, isComplete]: [T[], boolean] = [[], true];
+    for (;;) {
+      const page = await this.getJson<Page>(`${path}?${query.toString()}`);
+      [rows, isComplete] = [rows.concat(page[field]), isComplete && page.is_complete];
+      if (page.next === null) return [rows, isComplete];
+      query.set("after", page.next);
+    }
+  }
+
   /** Reads any route of the HTTP API, such as `/v1/members`. */
   async getJson<T = unknown>(path: string): Promise<T> {
     if (!path.startsWith("/")) throw new TypeError(`path "${path}" must start with "/"`);
     return this.#requestJson("GET", path);
   }
 
-  async #requestJson<T>(method: string, path: string, body?: Payload): Promise<T> {
-    const request: ApiRequest = { method, path, body, deadline: this.#createDeadline() };
+  async #requestJson<T>(
+    method: string,
+    path: string,
+    body?: Payload,
+    headers?: Record<string, string>,
+  ): Promise<T> {
+    const request: ApiRequest = { method, path, body, headers, deadline: this.#createDeadline() };
     try {
       return await this.#dispatcher.sendRequest(
         request,

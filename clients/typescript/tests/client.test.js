@@ -69,6 +69,20 @@ test("waits for a deferred reply", async () => {
   );
 });
 
+test("resets a sender, and lists clients and audit entries", async () => {
+  for (const payload of ["1", "2"]) {
+    const id = { sender: "a/b", sequence: 7 };
+    await client.sendMessage({ cell: "counter/reset", method: "add", payload, id });
+    assert.equal((await client.resetSender("counter/reset", "a/b")).highest_sequence, 7);
+  }
+  assert.equal(await client.call("counter/reset", "add", 0), 3);
+  assert.deepEqual(await client.listClients({ offline: true }), { clients: [], isComplete: true });
+  await assert.rejects(client.deleteClient("absent &?"), { code: "not_found" });
+  const { entries } = await client.listAuditEntries({ since: "1h", search: "client" });
+  const targets = entries.map((entry) => entry.target);
+  assert.deepEqual(targets, ["absent &?", "counter/reset", "counter/reset"]);
+});
+
 test("concurrent calls each take effect once", async () => {
   const expected = Array.from({ length: 40 }, (_, index) => index + 1);
   const totals = await Promise.all(expected.map(() => client.call("counter/bed 1?#%é", "add", 1)));

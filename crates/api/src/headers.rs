@@ -8,6 +8,8 @@ pub const SEQUENCE: &str = "cell-sequence";
 pub const SINCE: &str = "cell-since";
 /// Request: the sender never retries a sequence more than this far below the current one.
 pub const RETRY_WINDOW: &str = "cell-retry-window";
+/// Request: `true` puts a call, or those of an upgraded connection, in the audit log.
+pub const AUDIT: &str = "cell-audit";
 /// Request: the timeout in milliseconds.
 pub const TIMEOUT_MS: &str = "cell-timeout-ms";
 /// Response: the version that a write created or that a read saw.

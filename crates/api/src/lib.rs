@@ -3,6 +3,7 @@
 //! This crate transfers no data. Outside scripts depend on these names: add fields, never rename them.
 
 mod addresses;
+mod audit;
 mod cell_errors;
 mod cells;
 mod clients;
@@ -26,6 +27,7 @@ mod tokens;
 mod upgrade;
 
 pub use addresses::*;
+pub use audit::*;
 pub use cell_errors::*;
 pub use cells::*;
 pub use cellswarm_types::CellPattern;

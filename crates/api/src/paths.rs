@@ -122,6 +122,8 @@ pub const PLACEMENT_RULE: &str = "/v1/placement/{name}";
 pub const ROUTES: &str = "/v1/routes";
 /// `PUT` with [`crate::Route`] returns the same. `DELETE` returns the removed route.
 pub const ROUTE: &str = "/v1/routes/{name}";
+/// `GET` with [`crate::AuditQuery`] returns [`crate::AuditList`].
+pub const AUDIT: &str = "/v1/audit";
 /// `GET` with [`crate::ClientQuery`] returns [`crate::ClientList`].
 pub const CLIENTS: &str = "/v1/clients";
 /// `DELETE` with [`crate::ForceQuery`] returns the deleted [`crate::ClientInfo`].

@@ -67,13 +67,24 @@ pub struct TokenGrant {
     /// The requests a second that each node accepts with this token. 0 means no limit.
     #[serde(default = "get_default_request_rate")]
     pub max_request_rate: u32,
+    /// True if each call that can write goes to the audit log, on every interface.
+    #[serde(default)]
+    pub is_audited: bool,
 }
 
 impl TokenGrant {
     /// Returns a grant of `scope` for all cells and methods, without a rate limit.
     pub fn new(name: &str, scope: Scope) -> Self {
-        let (types, cells, methods) = Default::default();
-        Self { name: name.into(), scopes: vec![scope], types, cells, methods, max_request_rate: 0 }
+        let (types, cells, methods, max_request_rate, is_audited) = Default::default();
+        Self {
+            name: name.into(),
+            scopes: vec![scope],
+            types,
+            cells,
+            methods,
+            max_request_rate,
+            is_audited,
+        }
     }
 }
 

@@ -49,6 +49,7 @@ impl ConnectionArguments {
         Ok(Client::new(ClientConfig {
             protocol: Protocol::Http,
             use_direct_routing: false,
+            audits_calls: true,
             ..config
         })?)
     }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
-    CellInfo, CellList, CellListQuery, CellStateQuery, CellVersion, ClientInfo, ClientList,
-    ClientQuery, DeploymentInfo, FailingCellList, FailingCellQuery, History, HistoryQuery,
-    MemberList, QueryPage, SenderReset, SeriesList, StateList, StateQuery, StateRestorationQuery,
-    TypeList, headers,
+    AuditList, AuditQuery, CellInfo, CellList, CellListQuery, CellStateQuery, CellVersion,
+    ClientInfo, ClientList, ClientQuery, DeploymentInfo, FailingCellList, FailingCellQuery,
+    History, HistoryQuery, MAX_AUDIT_PAGE_LENGTH, MemberList, QueryPage, SenderReset, SeriesList,
+    StateList, StateQuery, StateRestorationQuery, TypeList, headers,
 };
 use cellswarm_types::{CanarySelector, CellName, ErrorCode, validate_identifier};
 use hyper::Method;
@@ -175,6 +175,27 @@ impl Client {
     ) -> Result<CellVersion, ClientError> {
         let path = format_path(paths::CELL_TIMER, &[cell.type_name(), cell.instance_name(), timer]);
         self.administer_cell(cell, Method::DELETE, path).await
+    }
+
+    /// Returns the newest `query.limit` entries that match, by default all. The timeout applies to each page.
+    pub async fn list_audit_entries(
+        &self,
+        mut query: AuditQuery,
+    ) -> Result<AuditList, ClientError> {
+        let limit = query.limit.unwrap_or(u32::MAX);
+        let mut list = AuditList { is_complete: true, ..AuditList::default() };
+        loop {
+            query.limit = Some(MAX_AUDIT_PAGE_LENGTH.min(limit - list.entries.len() as u32));
+            let page: AuditList = self.get_json(&append_query(paths::AUDIT, &query)).await?;
+            list.entries.extend(page.entries);
+            list.is_complete &= page.is_complete;
+            list.down_node_count = list.down_node_count.max(page.down_node_count);
+            list.evicted_through_ms = list.evicted_through_ms.max(page.evicted_through_ms);
+            if page.next.is_none() || list.entries.len() >= limit as usize {
+                return Ok(AuditList { next: page.next, ..list });
+            }
+            query.after = page.next;
+        }
     }
 
     /// Returns the MQTT clients in order of ID: all, or those that are offline or contain `search`.

@@ -31,6 +31,8 @@ pub struct ClientConfig {
     pub use_hedging: bool,
     /// The number of cells for which the host and the message counter are cached.
     pub cell_cache_capacity: usize,
+    /// If true, each call that can write goes to the audit log, as an operator's should.
+    pub audits_calls: bool,
 }
 
 impl ClientConfig {
@@ -47,6 +49,7 @@ impl ClientConfig {
             use_direct_routing: true,
             use_hedging: true,
             cell_cache_capacity: 100_000,
+            audits_calls: false,
         }
     }
 }

@@ -32,6 +32,7 @@ pub(crate) struct HttpClient {
     pool: ConnectionPool<HttpsConnector<TcpConnector>, Full<Bytes>>,
     tls: Arc<TlsSettings>,
     authorization: HeaderValue,
+    audits_calls: bool,
 }
 
 impl HttpClient {
@@ -44,7 +45,12 @@ impl HttpClient {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
             .map_err(|_| ClientError::InvalidArgument("the token has control characters".into()))?;
         authorization.set_sensitive(true);
-        Ok(Self { pool, tls: config.tls.clone().into(), authorization })
+        Ok(Self {
+            pool,
+            tls: config.tls.clone().into(),
+            authorization,
+            audits_calls: config.audits_calls,
+        })
     }
 
     pub fn create_endpoint(&self, url: &str) -> Result<Endpoint, ClientError> {
@@ -73,11 +79,12 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     pub fn build_request(&self, method: Method, path: &str, timeout: Duration) -> Builder {
-        Request::builder()
+        let request = Request::builder()
             .method(method)
             .uri([&self.url, path].concat())
             .header(AUTHORIZATION, self.client.authorization.clone())
-            .header(headers::TIMEOUT_MS, to_timeout_ms(timeout))
+            .header(headers::TIMEOUT_MS, to_timeout_ms(timeout));
+        if self.client.audits_calls { request.header(headers::AUDIT, "true") } else { request }
     }
 
     /// Sends `request`, and returns its response before reading the body, unless it is an error.

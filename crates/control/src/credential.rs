@@ -90,6 +90,15 @@ impl Credential {
         self.grant.scopes.contains(&Scope::Admin)
     }
 
+    pub fn has_scope(&self, scope: Scope) -> bool {
+        self.grant.scopes.iter().any(|granted| granted.includes(scope))
+    }
+
+    /// Returns true if the token's calls belong in the audit log.
+    pub fn is_audited(&self) -> bool {
+        self.grant.is_audited
+    }
+
     /// Returns true if the token can change nothing.
     pub fn is_read_only(&self) -> bool {
         self.grant.scopes.iter().all(|&scope| scope == Scope::Read)
@@ -116,7 +125,7 @@ impl Credential {
         resource: Resource,
     ) -> Result<(), CellError> {
         let deficiency = match resource {
-            _ if !self.grant.scopes.iter().any(|granted| granted.includes(scope)) => {
+            _ if !self.has_scope(scope) => {
                 format!("lacks the scope \"{scope}\"")
             }
             Resource::Type(name) | Resource::AnyCellOf(name) if !self.covers_type(name) => {

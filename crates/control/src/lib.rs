@@ -4,6 +4,7 @@
 //! This crate knows no client protocol. Each module adds its methods to [`Control`].
 
 mod addresses;
+mod audit;
 mod authorization;
 mod backup;
 mod catalog;
@@ -39,6 +40,7 @@ use std::sync::Arc;
 
 use cellswarm_node::NodeHandle;
 
+pub use audit::{Action, RunningAction};
 pub use authorization::{Call, create_unknown_type_error};
 pub use catalog::{Catalog, CatalogEntries, Committed};
 pub use cell_errors::describe_error;
@@ -61,6 +63,7 @@ pub use upgrade::WaitingNode;
 pub struct Control {
     node: NodeHandle,
     addresses: addresses::AddressState,
+    audit_queue: audit::AuditQueue,
     catalog: catalog::CatalogCache,
     credentials: credential::CredentialCache,
     modules: modules::ModuleStore,
@@ -76,6 +79,7 @@ impl Control {
     pub async fn start(node: NodeHandle, key_file: KeyFile) -> Arc<Self> {
         let control = Arc::new(Self {
             addresses: addresses::AddressState::default(),
+            audit_queue: audit::AuditQueue::default(),
             catalog: catalog::CatalogCache::default(),
             credentials: credential::CredentialCache::default(),
             modules: modules::ModuleStore::new(node.clone()),
@@ -87,6 +91,7 @@ impl Control {
             surveys: query::SurveyState::default(),
         });
         control.load_stored_catalog().await;
+        control.start_audit_services().await;
         control.start_catalog_services();
         control.start_upgrade_services();
         control.start_time_services();

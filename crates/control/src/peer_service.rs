@@ -62,6 +62,7 @@ pub enum ServiceId {
     ConfirmCalendar = 57,
     ProbeAddresses = 60,
     CheckAddresses = 61,
+    ListAuditEntries = 68,
     SurveyState = 72,
     ConfirmClaims = 73,
     SurveyFollowers = 74,

@@ -18,9 +18,10 @@ use hex::FromHex;
 
 use crate::catalog::{Shard, TOKEN_SHARD_COUNT};
 use crate::digest::{Digest, compute_digest};
-use crate::{Catalog, CatalogEntries, Committed, Control, Deadline};
+use crate::{Catalog, CatalogEntries, Committed, Control, Credential, Deadline};
 
 const TOKEN_PREFIX: &str = "token/";
+pub(crate) const TOKEN_SECRET_PREFIX: &str = "csw_";
 /// A token's ID is the start of its hash in hexadecimal.
 const TOKEN_ID_LENGTH: usize = 16;
 const MAX_GRANT_LIST_LENGTH: usize = 64;
@@ -49,7 +50,7 @@ fn get_token_id(hash: &str) -> String {
 /// Returns a new secret for `grant`, and the form in which the swarm stores it.
 pub fn generate_token(grant: TokenGrant) -> (CreatedToken, StoredToken) {
     // 52 characters fit the MQTT password field of small devices.
-    let token = format!("csw_{}", hex::encode(rand::random::<[u8; 24]>()));
+    let token = format!("{TOKEN_SECRET_PREFIX}{}", hex::encode(rand::random::<[u8; 24]>()));
     let hash = hex::encode(compute_digest(token.as_bytes()));
     (CreatedToken { id: get_token_id(&hash), token }, StoredToken { hash, grant })
 }
@@ -86,6 +87,12 @@ fn validate_grant(grant: &TokenGrant) -> Result<(), CellError> {
         return Ok(());
     };
     Err(ErrorCode::InvalidRequest.with_message(message))
+}
+
+impl Credential {
+    pub fn get_token_id(&self) -> &str {
+        &self.catalog_key()[TOKEN_PREFIX.len()..][..TOKEN_ID_LENGTH]
+    }
 }
 
 impl Catalog {

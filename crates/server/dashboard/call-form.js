@@ -42,6 +42,7 @@ async function sendNewMessage(cell, form) {
     message.headers = {
       "Cell-Sender": `dashboard-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`,
       "Cell-Sequence": 1,
+      "Cell-Audit": true,
       "Cell-Since": (await requestJson(path, { signal: neverAbortedSignal })).version,
     };
     storeUnansweredMessages(cell, [...earlierMessages, message]);

@@ -89,6 +89,11 @@ fn register_server_metrics(registry: &mut Registry, state: &ServerState) {
         ("live_members", "Members that gossip reports alive", live_count as u64),
         ("degraded_members", "Live members that are degraded", degraded_count as u64),
         ("time_verified", "0 while calendar time is unverified", is_time_verified.into()),
+        (
+            "audit_queued_entries",
+            "Actions that the audit log still lacks",
+            state.control.count_queued_audit_entries(),
+        ),
         ("catalog_revision", "Revision of tokens and types", state.control.get_catalog().revision),
     ];
     register_rows(registry, ConstGauge::new, gauges);

@@ -51,6 +51,7 @@ const MIN_MEASURED_INPUT_AGE: Duration = Duration::from_millis(100);
 pub struct Session {
     state: Arc<ServerState>,
     credential: Arc<Credential>,
+    is_audited: bool,
     socket: RawFd,
     input: Vec<u8>,
     /// All of `input` had reached the socket by this time, from which its timeouts count.
@@ -76,12 +77,18 @@ struct PendingRequest {
 }
 
 impl Session {
-    pub fn new(state: Arc<ServerState>, credential: Arc<Credential>, socket: RawFd) -> Self {
+    pub fn new(
+        state: Arc<ServerState>,
+        credential: Arc<Credential>,
+        is_audited: bool,
+        socket: RawFd,
+    ) -> Self {
         let (result_sender, results) = mpsc::unbounded_channel();
         let memory = credential.memory.create_share();
         Self {
             state,
             credential,
+            is_audited,
             socket,
             input: Vec::new(),
             input_time: Instant::now(),
@@ -285,8 +292,14 @@ impl Session {
             Call { cell, method: frame.method.to_owned(), payload, message_id: frame.message_id };
         let (control, credential) = (self.state.control.clone(), self.credential.clone());
         let (tag, results) = (tag as u64, self.result_sender.clone());
+        let is_audited = self.is_audited;
         let mut submission = Box::pin(async move {
             match build_request(&control, &credential, call, deadline).await {
+                Ok(request) if is_audited => {
+                    let call =
+                        control.submit_audited_call(&credential, "binary", request, deadline);
+                    _ = results.send((tag, Box::pin(call).await));
+                }
                 Ok(request) if is_screened => control.node().submit_tagged_screened(
                     request,
                     deadline.get_remaining_time(),
@@ -302,7 +315,7 @@ impl Session {
                 Err(error) => _ = results.send((tag, Err(error))),
             }
         });
-        // Only a catalog miss is pending. It gets a task, so that it does not delay later requests.
+        // Only a catalog miss or an audited call is pending. It gets a task, so that it does not delay later requests.
         if submission.as_mut().now_or_never().is_none() {
             tokio::spawn(submission);
         }

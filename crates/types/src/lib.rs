@@ -3,6 +3,7 @@
 //! Types that derive `Serialize` are part of the wire or disk format. The encoding is positional,
 //! so reordering their fields or variants changes that format.
 
+pub mod audit;
 mod base;
 mod canary;
 mod cause;

@@ -196,12 +196,56 @@ class Client:
     def inspect_cell(self, cell: str) -> Any:
         return self.get_json(format_cell_path(cell))
 
+    def list_clients(self, *, offline: bool = False, search: str | None = None) -> Any:
+        """Returns `clients`, the MQTT clients of all pages of `/v1/clients`, and `is_complete`."""
+        return self._read_pages(
+            "/v1/clients", "clients", offline=str(offline).lower(), search=search
+        )
+
+    def delete_client(self, client_id: str, *, force: bool = False) -> Any:
+        """Deletes an MQTT client and its session. A connected one needs `force`."""
+        path = f"/v1/clients/{quote(client_id, safe='')}?force={str(force).lower()}"
+        return self._request_json("DELETE", path, None)
+
+    def reset_sender(self, cell: str, sender: str) -> Any:
+        """Makes `cell` discard the sequences of `sender`, once."""
+        since = self.get_json(format_cell_path(cell, "version"))["version"]
+        headers = {"Cell-Sender": uuid.uuid4().hex, "Cell-Sequence": "0", "Cell-Since": str(since)}
+        return self._request_json(
+            "DELETE", format_cell_path(cell, "senders", sender), None, headers
+        )
+
+    def list_audit_entries(
+        self,
+        *,
+        since: str | None = None,
+        caller: str | None = None,
+        search: str | None = None,
+        cause: str | None = None,
+    ) -> Any:
+        """Returns `entries`, those of all pages of `/v1/audit`, and `is_complete`."""
+        filters = {"since": since, "caller": caller, "search": search, "cause": cause}
+        return self._read_pages("/v1/audit", "entries", limit="1000", **filters)
+
+    def _read_pages(self, path: str, field: str, **parameters: str | None) -> Any:
+        rows, is_complete = [], True
+        while True:
+            query = {name: value for name, value in parameters.items() if value is not None}
+            page = self.get_json(f"{path}?{urlencode(query)}")
+            rows += page[field]
+            is_complete &= page["is_complete"]
+            parameters["after"] = page["next"]
+            if page["next"] is None:
+                return {field: rows, "is_complete": is_complete}
+
     def get_json(self, path: str) -> Any:
         """Reads any route of the HTTP API, such as `/v1/members`."""
         return self._request_json("GET", path, None)
 
-    def _request_json(self, method: str, path: str, body: bytes | None) -> Any:
-        request = Request(method, path, self._create_deadline(), body=body)
+    def _request_json(
+        self, method: str, path: str, body: bytes | None, headers: dict[str, str] | None = None
+    ) -> Any:
+        request = Request(method, path, self._create_deadline(), headers or {}, body)
         try:
             return json.loads(self._dispatcher.send_request(request).body)
         except CellswarmError as error:

@@ -2,6 +2,7 @@
 
 mod address;
 mod apply;
+mod audit;
 mod backup;
 mod bench;
 mod call;
@@ -78,6 +79,8 @@ pub enum Command {
     Query(query::Arguments),
     /// List the cells whose calls, timers or sends have failed, and why
     Errors(errors::Arguments),
+    /// List who has deployed, deleted, configured or called what
+    Audit(audit::Arguments),
     /// Name risky topology, slow disks and other problems, each with its remedy
     Doctor(doctor::Arguments),
     /// Summarize nodes, cells and traffic, and the failures that the swarm survives
@@ -145,6 +148,7 @@ impl Command {
             Self::Timer(arguments) => timer::run(arguments).await,
             Self::Query(arguments) => query::run(arguments).await,
             Self::Errors(arguments) => errors::run(arguments).await,
+            Self::Audit(arguments) => audit::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Doctor(arguments) => doctor::run(arguments).await,
             Self::Time(arguments) => time::run(arguments).await,

@@ -58,6 +58,9 @@ struct CreateArguments {
     /// Requests a second that each node accepts with the token; 0 is unlimited
     #[arg(long, value_name = "RATE", default_value_t = DEFAULT_MAX_REQUEST_RATE)]
     max_request_rate: u32,
+    /// Put each of its calls that can write in the audit log, on every interface
+    #[arg(long)]
+    audit: bool,
 }
 
 /// `xargs` passes on the byte order mark and the carriage returns of a file from Windows.
@@ -76,6 +79,7 @@ impl CreateArguments {
             cells: cells.collect::<Result<_, _>>()?,
             methods: self.methods.clone(),
             max_request_rate: self.max_request_rate,
+            is_audited: self.audit,
         })
     }
 }

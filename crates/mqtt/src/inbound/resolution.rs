@@ -81,6 +81,9 @@ pub fn try_resolve_publish(
     credential: &Credential,
     publish: &Publish,
 ) -> Option<(Arc<RouteTable>, RouteResults<ResolvedCall>)> {
+    if credential.is_audited() {
+        return None;
+    }
     let (catalog, routes) = (server.control.get_catalog(), server.get_routes());
     let [result] = match_routes(&routes, &catalog, publish, &[]).into_inner().ok()?;
     let (call, route_hash) = result.ok().filter(|_| routes.revision == catalog.revision)?;
@@ -119,6 +122,16 @@ pub async fn resolve_publish(
         }
         // A newer catalog may declare another payload format.
         if server.control.get_catalog().revision == catalog.revision {
+            for call in results.iter_mut().flatten().filter(|_| credential.is_audited()) {
+                let deadline = Deadline::after(OPERATION_TIMEOUT);
+                Box::pin(server.control.record_call(
+                    credential,
+                    "mqtt",
+                    &mut call.request,
+                    deadline,
+                ))
+                .await;
+            }
             return (routes, results);
         }
     }

@@ -3,6 +3,7 @@
 //! This module knows nothing of ballots or messages. The host gives it a [`Transaction`], and
 //! withholds the result until the transaction's version is committed.
 
+mod audit_eviction;
 pub(crate) mod backup_contents;
 pub(crate) mod backup_snapshot;
 pub(crate) mod calendar;

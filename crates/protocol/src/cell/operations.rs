@@ -300,6 +300,7 @@ impl Transaction<'_> {
         if state.is_empty() && self.name.type_name() == cellswarm_types::MODULE_TYPE {
             self.mark_unused_cell_deleted();
         }
+        self.evict_audit_entries();
         Ok(())
     }
 

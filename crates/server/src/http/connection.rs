@@ -82,6 +82,9 @@ async fn serve_connection(
             let result = match routed {
                 Ok(response) => {
                     let response = response.await?;
+                    if let Some(action) = owner.lock_action().take() {
+                        action.record_outcome(response.extensions().get().copied());
+                    }
                     reserve_response(&owner.get_memory(&state.control).responses, response).await
                 }
                 Err(ApiError(error)) => Err(error),

@@ -50,6 +50,7 @@ impl IntoResponse for ApiError {
         let CellError { code, is_duplicate, .. } = self.0;
         let status = to_status_code(code);
         let mut response = (status, Json(ErrorBody::from(self.0))).into_response();
+        response.extensions_mut().insert(code);
         let response_headers = response.headers_mut();
         if is_duplicate {
             response_headers.insert(headers::DUPLICATE, HeaderValue::from_static("true"));

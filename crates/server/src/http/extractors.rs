@@ -12,9 +12,11 @@ use axum::http::request::Parts;
 use axum::http::{Extensions, HeaderMap, Method, Uri};
 use cellswarm_api::Scope;
 use cellswarm_api::headers::{self, DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
-use cellswarm_control::{ClientMemory, Control, Credential, Deadline, Resource, build_message_id};
+use cellswarm_control::{
+    ClientMemory, Control, Credential, Deadline, Resource, RunningAction, build_message_id,
+};
 use cellswarm_types::{CellError, CellName, ErrorCode, MessageId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
@@ -24,15 +26,21 @@ use crate::listener::ConnectionPermit;
 use crate::state::ServerState;
 use crate::unauthenticated::Registration;
 
-const ACCESS_TOKEN_PREFIX: &str = "access_token=";
+pub(super) const ACCESS_TOKEN_PREFIX: &str = "access_token=";
 
 /// An extension of every request, through which its body and response are charged to its token.
 #[derive(Clone)]
 pub(super) struct RequestOwner {
-    credential: Arc<OnceLock<Arc<Credential>>>,
+    shared: Arc<RequestState>,
     registration: Arc<Registration>,
     /// Present if the connection is refused unless its token has the `admin` scope.
     refusal_permit: Option<Arc<Mutex<ConnectionPermit>>>,
+}
+
+#[derive(Default)]
+struct RequestState {
+    credential: OnceLock<Arc<Credential>>,
+    action: Mutex<Option<Box<RunningAction>>>,
 }
 
 impl RequestOwner {
@@ -40,17 +48,25 @@ impl RequestOwner {
         registration: Arc<Registration>,
         refusal_permit: Option<Arc<Mutex<ConnectionPermit>>>,
     ) -> Self {
-        Self { credential: Arc::default(), registration, refusal_permit }
+        Self { shared: Arc::default(), registration, refusal_permit }
     }
 
     fn record_authentication(&self, credential: &Arc<Credential>) {
-        self.credential.get_or_init(|| credential.clone());
+        self.shared.credential.get_or_init(|| credential.clone());
         self.registration.remove_entry();
     }
 
     /// Returns the node's budgets until a [`Caller`] is extracted, and then those of its token.
     pub fn get_memory<'a>(&'a self, control: &'a Control) -> &'a ClientMemory {
-        self.credential.get().map_or(control.client_memory(), |credential| &credential.memory)
+        self.shared
+            .credential
+            .get()
+            .map_or(control.client_memory(), |credential| &credential.memory)
+    }
+
+    /// The request's entry in the audit log, if it has one.
+    pub fn lock_action(&self) -> MutexGuard<'_, Option<Box<RunningAction>>> {
+        self.shared.action.lock()
     }
 
     pub fn from_extensions(extensions: &Extensions) -> &Self {
@@ -105,6 +121,7 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
             return Err(create_connection_limit_error(state));
         }
         owner.record_authentication(&credential);
+        super::audit::record_request(&state.control, &credential, parts, deadline).await;
         Ok(Self { state: state.clone(), credential, deadline })
     }
 }

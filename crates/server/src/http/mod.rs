@@ -1,5 +1,6 @@
 //! The HTTP plumbing that all routes share: connections, extractors and error responses.
 
+mod audit;
 mod body;
 mod connection;
 mod cors;
@@ -7,6 +8,7 @@ mod error;
 mod extractors;
 mod response_budget;
 
+pub use audit::{AuditNote, is_call_audited};
 pub use body::{JsonBody, LimitedBody};
 pub use connection::{create_plain_http_error, serve_http};
 pub use cors::{create_cors_layer, parse_origin};

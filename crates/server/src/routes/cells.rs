@@ -25,7 +25,8 @@ use super::event_format::describe_event;
 use super::openapi::MessageIdHeaders;
 use super::timers::describe_timer;
 use crate::http::{
-    ApiError, ApiResult, Caller, CellPath, LimitedBody, QueryString, parse_message_id,
+    ApiError, ApiResult, Caller, CellPath, LimitedBody, QueryString, is_call_audited,
+    parse_message_id,
 };
 use crate::state::ServerState;
 
@@ -50,7 +51,8 @@ pub fn create_router() -> ApiRouter {
 }
 
 /// Sends a message to a cell and returns its handler's reply.
-#[utoipa::path(post, path = paths::CELL_METHOD, params(MessageIdHeaders),
+#[utoipa::path(post, path = paths::CELL_METHOD, params(MessageIdHeaders,
+        ("Cell-Audit" = Option<bool>, Header, description = "True puts the call in the audit log.")),
     request_body(content = serde_json::Value, description = "The payload, passed on unparsed."),
     responses((status = OK, description = "The reply.", body = serde_json::Value, headers(
         ("Cell-Version" = u64, description = "The version that the call created or saw."),
@@ -66,12 +68,23 @@ async fn call_cell(
 ) -> ApiResult<HttpResponse> {
     let Caller { state, credential, deadline } = caller;
     let message_id = parse_message_id(request.headers())?;
+    let is_audited = is_call_audited(&credential, request.headers())?;
     let LimitedBody::<MAX_PAYLOAD_BYTES> { bytes: payload, reservation: _reservation } =
         LimitedBody::from_request(request, &state).await?;
     let call = Call { cell, method, payload, message_id };
-    let request = state.control.build_call(&credential, call, deadline).await?;
-    let cause_id = request.get_cause_id();
-    let response = state.call_slots.submit_call(state.control.node(), request, deadline).await?;
+    let mut request = state.control.build_call(&credential, call, deadline).await?;
+    let is_audited = is_audited && request.operation.needs_message_id();
+    let cause_id = match is_audited {
+        true => Some(state.control.track_cause(&mut request, &credential)),
+        false => request.get_cause_id(),
+    };
+    let response = match is_audited {
+        true => {
+            Box::pin(state.control.submit_audited_call(&credential, "http", request, deadline))
+                .await?
+        }
+        false => state.call_slots.submit_call(state.control.node(), request, deadline).await?,
+    };
     Ok(convert_reply(&state, response, cause_id))
 }
 

@@ -8,7 +8,7 @@ use cellswarm_api::{
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody, PathSegment};
+use crate::http::{ApiResult, AuditNote, Caller, JsonBody, PathSegment};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -31,9 +31,13 @@ async fn get_member_activity(
 
 /// Permanently removes a member that is down or has no replicas, unless a cell depends on it.
 #[utoipa::path(delete, path = paths::MEMBER, responses((status = OK)))]
-async fn remove_member(caller: Caller, PathSegment(name): PathSegment) -> ApiResult<Json<()>> {
+async fn remove_member(
+    caller: Caller,
+    note: AuditNote,
+    PathSegment(name): PathSegment,
+) -> ApiResult<Json<()>> {
     let selection = MemberSelection { nodes: vec![name], power_domain: None };
-    remove_members(caller, JsonBody(selection)).await.map(|_| Json(()))
+    remove_members(caller, note, JsonBody(selection)).await.map(|_| Json(()))
 }
 
 /// Permanently removes several members together, and returns their names. It can be repeated.
@@ -41,8 +45,11 @@ async fn remove_member(caller: Caller, PathSegment(name): PathSegment) -> ApiRes
     responses((status = OK, body = Vec<String>)))]
 async fn remove_members(
     caller: Caller,
+    note: AuditNote,
     JsonBody(selection): JsonBody<MemberSelection>,
 ) -> ApiResult<Json<Vec<String>>> {
+    let power_domain = selection.power_domain.as_ref().map(|name| format!("power={name}"));
+    note.describe_action(&selection.nodes.join(","), &power_domain.unwrap_or_default());
     let control = caller.authorize(Scope::Admin, None)?;
     Ok(Json(control.remove_members(&selection, caller.deadline).await?))
 }

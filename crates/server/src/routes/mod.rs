@@ -4,6 +4,7 @@
 //! `/openapi.json`, so the two cannot differ.
 
 mod addresses;
+mod audit;
 mod backup;
 mod cell_errors;
 mod cells;
@@ -45,6 +46,7 @@ pub type ApiRouter = OpenApiRouter<Arc<ServerState>>;
 fn merge_routers() -> ApiRouter {
     ApiRouter::default()
         .merge(addresses::create_router())
+        .merge(audit::create_router())
         .merge(backup::create_router())
         .merge(cell_errors::create_router())
         .merge(cells::create_router())

@@ -10,7 +10,7 @@ use hyper_util::rt::TokioIo;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiError, ApiResult, Caller, RequestSocket};
+use crate::http::{ApiError, ApiResult, Caller, RequestSocket, is_call_audited};
 use crate::pipeline::Session;
 
 pub fn create_router() -> ApiRouter {
@@ -28,8 +28,9 @@ async fn upgrade_connection(caller: Caller, request: Request) -> ApiResult<Respo
         )));
     }
     let &RequestSocket(socket) = request.extensions().get().expect("the request has `Upgrade`");
+    let is_audited = is_call_audited(&caller.credential, request.headers())?;
     let upgrade = hyper::upgrade::on(request);
-    let session = Session::new(caller.state.clone(), caller.credential, socket);
+    let session = Session::new(caller.state.clone(), caller.credential, is_audited, socket);
     caller.state.connection_tasks.spawn(async move {
         if let Ok(stream) = upgrade.await
             && let Err(error) = session.serve_connection(TokioIo::new(stream)).await

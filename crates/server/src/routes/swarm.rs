@@ -15,7 +15,8 @@ use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::http::{
-    ApiError, ApiResult, Caller, JsonBody, PathSegment, parse_bearer_token, parse_deadline,
+    ApiError, ApiResult, AuditNote, Caller, JsonBody, PathSegment, parse_bearer_token,
+    parse_deadline,
 };
 use crate::state::ServerState;
 
@@ -41,8 +42,10 @@ async fn list_members(caller: Caller) -> ApiResult<Json<MemberList>> {
 async fn set_member_mode(
     caller: Caller,
     PathSegment(name): PathSegment,
+    note: AuditNote,
     JsonBody(setting): JsonBody<ModeSetting>,
 ) -> ApiResult<Json<ModeSetting>> {
+    note.describe_action("", &format!("{:?}", setting.mode).to_lowercase());
     let control = caller.authorize(Scope::Admin, None)?;
     control.set_member_mode(&name, setting.mode, caller.deadline).await?;
     Ok(Json(setting))
@@ -58,7 +61,9 @@ async fn initialize_swarm(
     state.control.authenticate_key_holder(parse_bearer_token(request.headers())?)?;
     let deadline = parse_deadline(request.headers(), request.extensions())?;
     let JsonBody(request) = JsonBody::<InitRequest>::from_request(request, &state).await?;
-    Ok(Json(state.control.initialize_swarm(&request, deadline).await?))
+    let response = state.control.initialize_swarm(&request, deadline).await?;
+    state.control.record_initialization();
+    Ok(Json(response))
 }
 
 /// Starts or resumes the rotation to a new swarm key.

@@ -7,7 +7,7 @@ use cellswarm_api::{
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody, QueryString};
+use crate::http::{ApiResult, AuditNote, Caller, JsonBody, QueryString};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -29,8 +29,10 @@ async fn get_time(caller: Caller) -> ApiResult<Json<TimeStatus>> {
 async fn set_time(
     caller: Caller,
     QueryString(ForceQuery { force }): QueryString<ForceQuery>,
+    note: AuditNote,
     JsonBody(setting): JsonBody<TimeSetting>,
 ) -> ApiResult<Json<TimeStatus>> {
+    note.describe_action(&setting.time, "");
     let control = caller.authorize(Scope::Admin, None)?;
     control.set_time(&setting.time, force, caller.deadline).await?;
     Ok(Json(control.get_time_status().await?))
@@ -41,8 +43,10 @@ async fn set_time(
     responses((status = OK, body = TimeStatus)))]
 async fn set_time_zone(
     caller: Caller,
+    note: AuditNote,
     JsonBody(setting): JsonBody<TimeZoneSetting>,
 ) -> ApiResult<Json<TimeStatus>> {
+    note.describe_action(&setting.zone, "");
     let control = caller.authorize(Scope::Admin, None)?;
     control.set_time_zone(&setting.zone, caller.deadline).await?;
     Ok(Json(control.get_time_status().await?))
@@ -53,8 +57,10 @@ async fn set_time_zone(
     responses((status = OK, body = TimeStatus)))]
 async fn set_time_sources(
     caller: Caller,
+    note: AuditNote,
     JsonBody(setting): JsonBody<TimeSourceSetting>,
 ) -> ApiResult<Json<TimeStatus>> {
+    note.describe_action(&setting.nodes.join(","), "");
     let control = caller.authorize(Scope::Admin, None)?;
     control.set_time_sources(setting.nodes, caller.deadline).await?;
     Ok(Json(control.get_time_status().await?))

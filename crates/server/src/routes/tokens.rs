@@ -1,5 +1,7 @@
 //! `/v1/tokens`: creates, lists, revokes, exports and imports tokens.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use cellswarm_api::{
     CreatedToken, CreatedTokenList, MAX_TOKEN_BATCH_BYTES, RevokedToken, Scope, StoredTokenPage,
@@ -9,7 +11,7 @@ use cellswarm_control::Committed;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody, PathSegment, QueryString};
+use crate::http::{ApiResult, AuditNote, Caller, JsonBody, PathSegment, QueryString};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -19,13 +21,25 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(export_tokens, import_tokens))
 }
 
+fn describe_grants<'a>(note: &AuditNote, grants: impl Iterator<Item = &'a TokenGrant>) {
+    let (mut names, mut scopes) = (Vec::new(), BTreeSet::new());
+    for grant in grants {
+        names.push(grant.name.as_str());
+        scopes.extend(grant.scopes.iter().map(Scope::to_string));
+    }
+    let details = format!("count={} scope={}", names.len(), Vec::from_iter(scopes).join(","));
+    note.describe_action(&names.join(","), &details);
+}
+
 /// Creates a token. The response is the only copy of its secret.
 #[utoipa::path(post, path = paths::TOKENS, request_body = TokenGrant,
     responses((status = OK, body = CreatedToken)))]
 async fn create_token(
     caller: Caller,
+    note: AuditNote,
     JsonBody(grant): JsonBody<TokenGrant>,
 ) -> ApiResult<Json<CreatedToken>> {
+    describe_grants(&note, [&grant].into_iter());
     Ok(Json(caller.authorize(Scope::Admin, None)?.create_token(&grant, caller.deadline).await?))
 }
 
@@ -34,8 +48,10 @@ async fn create_token(
     responses((status = OK, body = CreatedTokenList)))]
 async fn create_tokens(
     caller: Caller,
+    note: AuditNote,
     JsonBody(batch): JsonBody<TokenBatch, MAX_TOKEN_BATCH_BYTES>,
 ) -> ApiResult<Json<CreatedTokenList>> {
+    describe_grants(&note, batch.grants.iter());
     let control = caller.authorize(Scope::Admin, None)?;
     let tokens = control.create_tokens(&batch.grants, caller.deadline).await?;
     Ok(Json(CreatedTokenList { tokens }))
@@ -68,8 +84,10 @@ async fn export_tokens(
     responses((status = OK)))]
 async fn import_tokens(
     caller: Caller,
+    note: AuditNote,
     JsonBody(page): JsonBody<StoredTokenPage, MAX_TOKEN_BATCH_BYTES>,
 ) -> ApiResult<Json<()>> {
+    describe_grants(&note, page.tokens.iter().map(|token| &token.grant));
     let control = caller.authorize(Scope::Admin, None)?;
     Ok(Json(control.import_tokens(&page.tokens, caller.deadline).await?))
 }
@@ -78,10 +96,12 @@ async fn import_tokens(
 #[utoipa::path(delete, path = paths::TOKEN, responses((status = OK, body = RevokedToken)))]
 async fn revoke_token(
     caller: Caller,
+    note: AuditNote,
     PathSegment(id): PathSegment,
 ) -> ApiResult<Json<RevokedToken>> {
     let control = caller.authorize(Scope::Admin, None)?;
     let Committed { value: token, unconfirmed_members } =
         control.revoke_token(&id, caller.deadline).await?;
+    note.describe_action("", &token.grant.name);
     Ok(Json(RevokedToken { token, unconfirmed_members }))
 }

@@ -6,7 +6,7 @@ mod progress_file;
 use std::io::Read;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cellswarm_client::{CellName, Client, ClientError, ExplicitId, Message, Reply};
+use cellswarm_client::{CellName, Client, ClientConfig, ClientError, ExplicitId, Message, Reply};
 use cellswarm_types::MAX_PAYLOAD_BYTES;
 use serde::Serialize;
 use serde::de::IgnoredAny;
@@ -74,7 +74,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { cell, method, .. } = &arguments;
     let payload = read_payload(arguments.payload.as_deref())?;
     if arguments.all {
-        let client = Client::new(arguments.connection.resolve_config()?)?;
+        let client = Client::new(ClientConfig {
+            audits_calls: true,
+            ..arguments.connection.resolve_config()?
+        })?;
         let call = BulkCall {
             client,
             pattern: cell.parse()?,
