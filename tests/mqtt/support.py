@@ -158,6 +158,8 @@ class Device:
         will=None,
         will_delay_seconds=0,
         max_inflight_count=20,
+        transport="tcp",
+        ca_file=None,
         **connect_options,
     ):
         self.client = mqtt.Client(
@@ -165,7 +167,10 @@ class Device:
             client_id,
             protocol=protocol,
             reconnect_on_failure=False,
+            transport=transport,
         )
+        if ca_file:
+            self.client.tls_set(ca_file)
         self.client.max_inflight_messages_set(max_inflight_count)
         self.callbacks = {}
         for name in ["connect", "disconnect", "message", "publish", "subscribe", "unsubscribe"]:
@@ -176,7 +181,8 @@ class Device:
             delay = build_properties(PacketTypes.WILLMESSAGE, WillDelayInterval=will_delay_seconds)
             self.client.will_set(*will, qos=1, retain=True, properties=delay)
         self.client.connect("127.0.0.1", port, **connect_options)
-        self.client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if transport == "tcp":
+            self.client.socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.client.loop_start()
         flags, self.connect_reason, _ = self.wait_for_callback("connect")
         self.is_session_present = flags.session_present

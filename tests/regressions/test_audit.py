@@ -33,7 +33,8 @@ def test_records_each_kind_of_action_and_no_secret(swarm):
     start_ms = time.time() * 1000
     earlier_count = len(list_entries(swarm))
     token = swarm.run_command("token create grower --scope call,read")
-    swarm.run_command("sink add pager --url http://127.0.0.1:9/secret-1 --header", "K: secret-2")
+    sink = json.dumps({"url": "http://127.0.0.1:9/secret-1", "headers": {"K": "secret-2"}})
+    assert swarm.send_request("PUT", "/v1/sinks/pager", sink)[0] == 200
     swarm.run_command("call recorder/bed record", '"secret-3"')
     swarm.run_command("call recorder/bed list")
     swarm.call_method("recorder/bed", "record", "a device's reading")

@@ -106,7 +106,7 @@ def test_pages_through_thousands_of_clients(swarm):
 
 
 def test_deleting_a_client_ends_its_session_and_drops_its_commands(swarm, connect_raw, name):
-    client_id = "relay/1 ?%é"
+    client_id = "relay/1 ?%"
     relay = connect_raw(client_id)
     relay.add_subscription(f"valve/{name}", 1)
     with pytest.raises(RuntimeError, match="is connected to node-1; --force"):

@@ -134,6 +134,8 @@ pub const MQTT_DROPS: &str = "/v1/mqtt/drops";
 pub const KEY: &str = "/v1/key";
 /// `GET` with `Upgrade:` [`crate::frame::UPGRADE_PROTOCOL`] switches to the binary protocol.
 pub const PIPELINE: &str = "/v1/pipeline";
+/// `GET` with a WebSocket handshake switches to MQTT.
+pub const MQTT_WEBSOCKET: &str = "/mqtt";
 pub const HEALTH: &str = "/healthz";
 pub const READINESS: &str = "/readyz";
 pub const METRICS: &str = "/metrics";

@@ -21,6 +21,7 @@ mod systemd;
 mod timed_socket;
 mod tls;
 mod unauthenticated;
+mod websocket;
 
 pub use cellswarm_node::NodeError;
 pub use lifecycle::run_node;

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cellswarm_mqtt::Refusal;
+use cellswarm_mqtt::{ByteStream, Refusal};
 use cellswarm_types::memory::BYTES_PER_MQTT_CONNECTION;
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use tokio::net::TcpListener;
 
 use crate::NodeSettings;
-use crate::initial_limit::InitialLimit;
 use crate::listener::{Admission, accept_connections};
 use crate::state::ServerState;
 
@@ -36,30 +35,35 @@ pub async fn bind_mqtt_listener(settings: &NodeSettings) -> Result<Option<TcpLis
 
 /// Returns at shutdown.
 pub async fn serve_mqtt(listener: TcpListener, state: Arc<ServerState>, allow_plain: bool) {
-    let server = state.mqtt.clone();
-    let initial_limit = Arc::new(InitialLimit::new());
-    let persistence = initial_limit.clone().persist_peak_count(state.control.clone());
+    let persistence = state.initial_limit.clone().persist_peak_count(state.control.clone());
     tokio::spawn(state.shutdown.clone().run_until_cancelled_owned(persistence));
     accept_connections(
         listener,
         state.clone(),
         allow_plain,
         BYTES_PER_MQTT_CONNECTION,
-        move |stream, admission| {
-            let is_at_limit = initial_limit.is_reached(&state.control);
-            let refusal = match admission {
-                Admission::Accepted if is_at_limit => Some(Refusal::OverLimit),
-                Admission::Accepted => None,
-                Admission::Unencrypted => Some(Refusal::Unencrypted),
-                Admission::OverLimit | Admission::UnderPressure => Some(Refusal::OverLimit),
-            };
-            let charge = initial_limit.connections.charge_amount(refusal.is_none().into());
-            let limit = &state.connection_limit;
-            let delay = (is_at_limit && limit.count_connections() < limit.max_connections / 4)
-                .then(|| Box::pin(tokio::time::sleep(REFUSAL_DELAY)));
-            let connection = server.clone().serve_connection(stream, refusal);
-            OptionFuture::from(delay).then(|_| connection).map(|()| drop(charge))
-        },
+        move |stream, admission| serve_mqtt_stream(&state, stream, admission),
     )
     .await;
+}
+
+/// Serves one client, over TCP or WebSocket, until its connection ends, or refuses it.
+pub fn serve_mqtt_stream<S: ByteStream>(
+    state: &ServerState,
+    stream: S,
+    admission: Admission,
+) -> impl Future<Output = ()> + use<S> {
+    let is_at_limit = state.initial_limit.is_reached(&state.control);
+    let refusal = match admission {
+        Admission::Accepted if is_at_limit => Some(Refusal::OverLimit),
+        Admission::Accepted => None,
+        Admission::Unencrypted => Some(Refusal::Unencrypted),
+        Admission::OverLimit | Admission::UnderPressure => Some(Refusal::OverLimit),
+    };
+    let charge = state.initial_limit.connections.charge_amount(refusal.is_none().into());
+    let limit = &state.connection_limit;
+    let delay = (is_at_limit && limit.count_connections() < limit.max_connections / 4)
+        .then(|| Box::pin(tokio::time::sleep(REFUSAL_DELAY)));
+    let connection = state.mqtt.clone().serve_connection(stream, refusal);
+    OptionFuture::from(delay).then(|_| connection).map(|()| drop(charge))
 }

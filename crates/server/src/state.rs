@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::NodeSettings;
 use crate::call_slots::CallSlots;
+use crate::initial_limit::InitialLimit;
 use crate::listener::ConnectionLimit;
 use crate::metrics::HttpMetrics;
 use crate::stall_monitor::StallMonitor;
@@ -25,6 +26,7 @@ pub struct ServerState {
     pub control: Arc<Control>,
     pub metrics: HttpMetrics,
     pub mqtt: Arc<MqttServer>,
+    pub initial_limit: Arc<InitialLimit>,
     pub sinks: Arc<SinkService>,
     pub tls: TlsServer,
     pub handshake_throttle: HandshakeThrottle,
@@ -46,6 +48,7 @@ impl ServerState {
         let shutdown = CancellationToken::new();
         Self {
             mqtt: MqttServer::start(control.clone(), shutdown.clone()),
+            initial_limit: InitialLimit::new().into(),
             sinks: SinkService::start(control.clone()),
             control,
             metrics: HttpMetrics::default(),

@@ -15,10 +15,13 @@ use cellswarm_api::paths;
 use cellswarm_node::is_memory_exhausted;
 use cellswarm_types::ErrorCode;
 use cellswarm_types::memory::BYTES_PER_HTTP_CALL;
+use futures_util::FutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tower_service::Service;
 
@@ -27,8 +30,10 @@ use super::extractors::{RequestAge, RequestOwner, RequestSocket};
 use super::response_budget::reserve_response;
 use super::{ApiError, ApiResult};
 use crate::listener::{Admission, ClientStream, accept_connections};
+use crate::mqtt::serve_mqtt_stream;
 use crate::state::ServerState;
 use crate::timed_socket::get_input_age;
+use crate::websocket::WebSocketStream;
 
 /// Limits the idle time before a request plus the time to receive its headers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -36,6 +41,10 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// These need no token, so probes and scrapers may use them without TLS.
 const CLEAR_TEXT_PATHS: [&str; 3] = [paths::HEALTH, paths::READINESS, paths::METRICS];
+
+/// An extension of a response, after which its connection speaks MQTT over WebSocket.
+#[derive(Clone)]
+pub struct MqttUpgrade(pub OnUpgrade);
 
 /// Returns at shutdown.
 pub async fn serve_http(
@@ -62,7 +71,7 @@ async fn serve_connection(
 ) {
     let (state, registration) = (&*state, stream.registration.clone());
     let refusal_permit = (admission == Admission::UnderPressure).then(|| stream.permit.clone());
-    let socket = stream.as_raw_fd();
+    let (socket, mqtt_upgrade) = (stream.as_raw_fd(), &Mutex::new(None));
     let service = service_fn(|request: Request<Incoming>| {
         let start_time = Instant::now();
         let (mut request, owner) = (
@@ -90,6 +99,9 @@ async fn serve_connection(
                 Err(ApiError(error)) => Err(error),
             };
             let mut response = result.map_err(ApiError).into_response();
+            if let Some(MqttUpgrade(upgrade)) = response.extensions_mut().remove() {
+                *mqtt_upgrade.lock() = Some(upgrade);
+            }
             if must_close_connection(admission, response.status()) {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -110,6 +122,16 @@ async fn serve_connection(
     if state.shutdown.run_until_cancelled(connection.as_mut()).await.is_none() {
         connection.as_mut().graceful_shutdown();
         _ = connection.await;
+    }
+    // MQTT stays in this task, which the listener cancels if no token arrives while the node is full.
+    let upgrade = mqtt_upgrade.lock().take().and_then(FutureExt::now_or_never);
+    // A client must send nothing before it has the response (RFC 6455, section 4.1).
+    if let Some(Ok(upgraded)) = upgrade
+        && let Ok(parts) = upgraded.downcast::<TokioIo<ClientStream>>()
+        && parts.read_buf.is_empty()
+    {
+        let stream = WebSocketStream::new(parts.io.into_inner());
+        Box::pin(serve_mqtt_stream(state, stream, admission)).await;
     }
 }
 

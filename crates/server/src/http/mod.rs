@@ -10,7 +10,7 @@ mod response_budget;
 
 pub use audit::{AuditNote, is_call_audited};
 pub use body::{JsonBody, LimitedBody};
-pub use connection::{create_plain_http_error, serve_http};
+pub use connection::{MqttUpgrade, create_plain_http_error, serve_http};
 pub use cors::{create_cors_layer, parse_origin};
 pub use error::{ApiError, ApiResult, mark_unknown_outcome, to_status_code};
 pub use extractors::{

@@ -16,6 +16,7 @@ mod events;
 mod history;
 mod maintenance;
 mod mqtt_routes;
+mod mqtt_websocket;
 mod openapi;
 mod pipeline;
 mod placement;
@@ -55,6 +56,7 @@ fn merge_routers() -> ApiRouter {
         .merge(events::create_router())
         .merge(history::create_router())
         .merge(mqtt_routes::create_router())
+        .merge(mqtt_websocket::create_router())
         .merge(sinks::create_router())
         .merge(maintenance::create_router())
         .merge(pipeline::create_router())
