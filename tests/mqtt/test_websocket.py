@@ -72,7 +72,8 @@ def test_paho_exchanges_large_messages(swarm, name, protocol, uses_tls, tmp_path
     device = Device(get_http_port(swarm), swarm.token, protocol, name, **options)
     try:
         device.add_subscription(f"cells/recorder/{name}/events/echo")
-        payload = json.dumps(os.urandom(15_000).hex())
+        # With its topic, the echo needs two frames.
+        payload = json.dumps(os.urandom(4090).hex())
         device.publish_message(f"cells/recorder/{name}/echo", payload)
         assert device.receive_payloads(1) == [payload]
     finally:
