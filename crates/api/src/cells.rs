@@ -130,6 +130,9 @@ pub struct CellListQuery {
     pub limit: Option<u32>,
     /// Also lists the deleted cells, as a backup needs.
     pub include_deleted: Option<bool>,
+    /// Omits the cells of each part of the directory that does not answer within a second, instead
+    /// of failing. Use it with `include_deleted` during a large outage.
+    pub skip_unavailable: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -169,4 +172,10 @@ pub struct StateEntry {
     pub value: String,
     /// True if `key` and `value` are in base64, because one of them is not UTF-8.
     pub is_base64: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CellTarget {
+    /// The members on which placement puts the cell now. Its replicas differ until they have moved.
+    pub replicas: Vec<ReplicaInfo>,
 }

@@ -7,6 +7,8 @@ pub const CELLS: &str = "/v1/cells";
 /// `GET` returns [`crate::CellInfo`]. `DELETE` with [`crate::ForceQuery`] clears the cell and
 /// returns [`crate::CellVersion`].
 pub const CELL: &str = "/v1/cells/{type}/{name}";
+/// `GET` returns [`crate::CellTarget`].
+pub const CELL_TARGET: &str = "/v1/targets/{type}/{name}";
 /// `POST` sends a message.
 pub const CELL_METHOD: &str = "/v1/cells/{type}/{name}/{method}";
 /// `GET` returns [`crate::CellVersion`].

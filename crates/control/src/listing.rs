@@ -7,6 +7,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use cellswarm_api::{CellList, CellListQuery};
 use cellswarm_types::{CellError, CellId, CellName, ErrorCode, Operation};
@@ -21,6 +22,7 @@ const MAX_LIMIT: u32 = 10_000;
 /// The number of names in one read of a directory cell.
 const DIRECTORY_PAGE_LENGTH: u32 = 1_000;
 const MAX_CONCURRENT_READS: u32 = 16;
+const SKIP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A listing of cells or errors holds results that no budget covers.
 static LISTING_SLOTS: Semaphore = Semaphore::const_new(3);
@@ -126,10 +128,19 @@ impl Control {
         let (swarm_id, directory_count) =
             (format!("{:016x}", genesis.swarm_id), genesis.directory_count);
         let reserved_time = deadline.get_remaining_time() / 2;
+        let skips_unavailable = query.skip_unavailable == Some(true);
         let (mut cells, mut name_count) = (Vec::new(), limit);
         loop {
-            let mut names =
-                self.read_names(&mut cursor, name_count, &filter, &is_visible, deadline).await?;
+            let mut names = self
+                .read_names(
+                    &mut cursor,
+                    name_count,
+                    &filter,
+                    &is_visible,
+                    skips_unavailable,
+                    deadline,
+                )
+                .await?;
             if query.include_deleted != Some(true) {
                 let deleted_cells = self.find_deleted_cells(&names, &filter, deadline).await?;
                 names.retain(|name| !deleted_cells.contains(&name.id()));
@@ -166,15 +177,18 @@ impl Control {
         limit: usize,
         filter: &NameFilter,
         is_visible: &impl Fn(&CellName) -> bool,
+        skips_unavailable: bool,
         deadline: Deadline,
     ) -> Result<Vec<CellName>, CellError> {
         let directory_count = self.get_genesis()?.directory_count;
         let reserved_time = deadline.get_remaining_time() / 2;
         let mut names = Vec::new();
-        let (mut read_count, mut is_cursor_visible) = (1, true);
+        let mut read_count = if skips_unavailable { MAX_CONCURRENT_READS } else { 1 };
+        let mut is_cursor_visible = true;
         while cursor.directory_index < directory_count {
             read_count = read_count.min(directory_count - cursor.directory_index);
-            let pages = self.read_directory_pages(*cursor, read_count, deadline).await?;
+            let pages =
+                self.read_directory_pages(*cursor, read_count, skips_unavailable, deadline).await?;
             // Read further ahead only while each directory cell fits one page.
             read_count = (2 * read_count).min(MAX_CONCURRENT_READS);
             for page in pages {
@@ -224,14 +238,20 @@ impl Control {
         &self,
         start: Cursor,
         count: u32,
+        skips_unavailable: bool,
         deadline: Deadline,
     ) -> Result<Vec<Vec<CellName>>, CellError> {
         let cursors = std::iter::successors(Some(start), |cursor| Some(cursor.skip_directory()));
+        let deadline =
+            if skips_unavailable { deadline.min(Deadline::after(SKIP_TIMEOUT)) } else { deadline };
         try_join_all(cursors.take(count as usize).map(|cursor| async move {
             let directory = CellName::new_directory(cursor.directory_index);
             let operation =
                 Operation::ListCells { after: cursor.after, limit: DIRECTORY_PAGE_LENGTH };
-            self.submit_operation(directory, operation, deadline).await?.decode_body()
+            match self.submit_operation(directory, operation, deadline).await {
+                Err(error) if skips_unavailable && error.code.is_transient() => Ok(Vec::new()),
+                result => result?.decode_body(),
+            }
         }))
         .await
     }

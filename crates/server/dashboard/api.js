@@ -8,6 +8,7 @@ const SILENCE_TIMEOUT_MS = DEADLINE_MS + 1000;
 
 let currentOrigin = location.origin;
 let otherOrigins = [];
+let knownMembers = [];
 
 export function getCurrentOrigin() {
   return currentOrigin;
@@ -17,8 +18,18 @@ export function isMemberDown({ status }) {
   return status === "down" || status === "evicted";
 }
 
+export function getMembers() {
+  return knownMembers;
+}
+
+/** True for an error that is about the request or the token, and that a retry would repeat. */
+export function isRefusal({ code }) {
+  return ["invalid_request", "forbidden", "unknown_type", "too_large"].includes(code);
+}
+
 /** Sets the nodes to use after a failure. */
 export function setMembers(members) {
+  knownMembers = members;
   otherOrigins = members
     .filter((member) => member.http_address && !isMemberDown(member))
     .map((member) => `${location.protocol}//${member.http_address}`)
@@ -95,6 +106,19 @@ export async function requestText(path, options) {
 
 export async function requestJson(path, options) {
   return JSON.parse((await requestText(path, options)).text);
+}
+
+/** Joins the lists `field` of the pages of `path`, until they have at least `maxCount` rows. */
+export async function requestPages(path, parameters, field, maxCount, signal) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  const { unix_ms: time } = await requestJson("/v1/time", { signal });
+  let [pages, rows, hasMore] = [[], [], true];
+  while (hasMore && rows.length < maxCount) {
+    const page = await requestJson(`${path}?${query}`, { signal });
+    [pages, rows, hasMore] = [[...pages, page], rows.concat(page[field]), page.next !== null];
+    query.set("after", page.next);
+  }
+  return { time, pages, rows, hasMore, isComplete: pages.every((page) => page.is_complete) };
 }
 
 export function formatCellPath(cell, ...suffixes) {

@@ -12,7 +12,7 @@ const DUPLICATE_NOTE =
   "The message ran earlier and did not run again, so its reply may be out of date.";
 /** These errors come from the cell's record of the message ID, so they hold for every attempt. */
 const CONCLUSIVE_CODES = ["already_applied", "handler_error", "handler_trapped", "state_too_large"];
-/** By cell: the promise of the text and note of the message in progress. It outlives its page. */
+/** By cell: the promise of the result of the message in progress. It outlives its page. */
 const pendingReplies = new Map();
 /** By cell: the note on the last Send that was refused during the message in progress. */
 const refusalNotes = new Map();
@@ -48,12 +48,15 @@ async function sendNewMessage(cell, form) {
     storeUnansweredMessages(cell, [...earlierMessages, message]);
   } catch (error) {
     storeUnansweredMessages(cell, earlierMessages);
-    return [error.message, "The message was not sent."];
+    // The node's text for `unavailable` speaks of an unknown outcome, which is that of the read.
+    const text =
+      error.code === "unavailable" ? "unavailable: the cell does not answer" : error.message;
+    return [text, "The message was not sent.", true];
   }
   return sendLastMessage(cell, false);
 }
 
-/** Returns the reply or the error, and a note if it is that of an earlier attempt. */
+/** Returns the reply or the error, a note if it is that of an earlier attempt, and true for an error. */
 async function sendLastMessage(cell, isRetry) {
   const earlierMessages = loadUnansweredMessages(cell);
   const { method, body, headers } = earlierMessages.pop();
@@ -71,7 +74,7 @@ async function sendLastMessage(cell, isRetry) {
     storeUnansweredMessages(cell, earlierMessages);
   }
   const ranEarlier = isRetry && (isDuplicate || code === "already_applied");
-  return [text || "Empty reply", ranEarlier ? DUPLICATE_NOTE : ""];
+  return [text || "Empty reply", ranEarlier ? DUPLICATE_NOTE : "", hasFailed];
 }
 
 function formatMessage({ method, body }) {
@@ -98,8 +101,9 @@ function describeUnansweredMessages(cell) {
   );
 }
 
-function renderReply(cell, text, note, isSending) {
-  setChildren("reply", truncateText(text));
+function renderReply(cell, text, note, isSending, hasFailed = false) {
+  setChildren("reply", text);
+  getElement("reply").classList.toggle("error", hasFailed);
   setChildren("reply-note", `${note} ${isSending ? "" : describeUnansweredMessages(cell)}`.trim());
   getElement("retry").hidden = isSending || !getRetryableMessage(cell);
   getElement("call").ariaBusy = isSending;
@@ -111,10 +115,10 @@ export function openCallForm(cell, signal) {
   let lastPressTime = -Infinity;
   async function showPendingReply() {
     renderReply(cell, "Sending…", refusalNotes.get(cell) ?? "", true);
-    const [text, note] = await pendingReplies.get(cell);
+    const [text, note, hasFailed] = await pendingReplies.get(cell);
     if (signal.aborted) return;
     pendingReplies.delete(cell);
-    renderReply(cell, text, `${note} ${refusalNotes.get(cell) ?? ""}`, false);
+    renderReply(cell, text, `${note} ${refusalNotes.get(cell) ?? ""}`, false, hasFailed);
     refusalNotes.delete(cell);
   }
   function submitMessage(sendMessage) {

@@ -1,39 +1,76 @@
 // The page that lists the cells whose names contain a text.
 
-import { requestJson, setMembers } from "./api.js";
-import { compareNames, createCellLink, getElement, renderTable, setChildren } from "./dom.js";
+import { formatCellPath, requestJson } from "./api.js";
+import { compareNames, createCellLink, formatCount, setChildren } from "./dom.js";
+import { renderLongTable, renderStatus } from "./long-table.js";
 
-const PAGE_LENGTH = 200;
-const POLL_INTERVAL_MS = 200;
-const MEMBER_INTERVAL_MS = 2000;
+const MAX_NAME_COUNT = 5000;
+const IDLE_INTERVAL_MS = 2000;
+const COLUMNS = [{ title: "Cell", getKey: (name) => name, render: createCellLink }];
+/** The latest search, which Back shows again. */
+let search;
 
-/** Returns a function that loads any requested names and returns the time until its next call. */
-export function openCellList(text, signal) {
-  const names = [];
-  const query = new URLSearchParams({ search: text, limit: PAGE_LENGTH });
-  const moreButton = getElement("more-cells");
-  let requestedCount = PAGE_LENGTH;
-  let hasMore = true;
-  let nextMemberTime = 0;
+function renderNames({ text, names, view, hasMore, isPartial }) {
+  const isExact = (name) => [name, name.split("/")[1]].includes(text);
+  const sortedNames = [...names].sort(
+    (left, right) => isExact(right) - isExact(left) || compareNames(left, right),
+  );
+  const isTruncated = hasMore && names.size >= MAX_NAME_COUNT;
+  renderLongTable("cell-names", COLUMNS, sortedNames, view);
+  renderStatus(
+    "cell-list-status",
+    `${formatCount(names.size, "cell")}${hasMore && !isTruncated ? " so far. Searching…" : "."}`,
+    isTruncated && "More cells match, and these are an arbitrary part. Enter more of the name.",
+    isPartial && "A part of the swarm does not answer, so cells may be missing or deleted.",
+  );
+}
+
+/** Returns the existing cells that have exactly this name, in any type. */
+async function findExactMatches(text, signal) {
+  const types = text.includes("/") ? null : (await requestJson("/v1/types", { signal })).types;
+  const cells = types?.map(({ type }) => `${type}/${text}`) ?? [text];
+  const readCell = (cell) => requestJson(formatCellPath(cell), { signal });
+  const results = await Promise.allSettled(
+    cells.filter((cell) => /^[^/]+\/[^/]+$/.test(cell)).map(readCell),
+  );
+  return results.flatMap(({ value }) => (value?.is_deleted === false ? [value.cell] : []));
+}
+
+async function loadNextPage(current, signal) {
+  const query = new URLSearchParams({ search: current.text, limit: MAX_NAME_COUNT / 5 });
+  if (current.after) query.set("after", current.after);
+  if (current.isPartial) {
+    for (const name of ["skip_unavailable", "include_deleted"]) query.set(name, true);
+  }
+  const { cells, next } = await requestJson(`/v1/cells?${query}`, { signal });
+  if (next && current.names.size + cells.length >= MAX_NAME_COUNT)
+    cells.push(...(await findExactMatches(current.text, signal).catch(() => [])));
+  for (const name of cells) current.names.add(name);
+  Object.assign(current, { after: next, hasMore: next !== null });
+}
+
+/** Returns a function that loads the names and returns the time until its next call. */
+export function openCellList({ search: text }, signal, isRevisit) {
+  if (!isRevisit || search?.text !== text)
+    search = { text, names: new Set(), view: {}, hasMore: true };
+  const current = search;
   setChildren("cell-list-title", text ? `Cells whose names contain "${text}"` : "Cells");
-  renderTable("cell-names", [], [], "Searching…");
-  moreButton.hidden = true;
-  moreButton.onclick = () => (requestedCount = names.length + PAGE_LENGTH);
+  setChildren("cell-names");
+  renderNames(current);
 
   return async () => {
-    if (performance.now() >= nextMemberTime) {
-      setMembers((await requestJson("/v1/members", { signal })).members);
-      nextMemberTime = performance.now() + MEMBER_INTERVAL_MS;
+    if (!current.hasMore || current.names.size >= MAX_NAME_COUNT) return IDLE_INTERVAL_MS;
+    try {
+      await loadNextPage(current, signal);
+    } catch (error) {
+      if (error.code !== "unavailable" || current.isPartial) throw error;
+      current.isPartial = true;
     }
-    while (hasMore && names.length < requestedCount) {
-      const { cells, next } = await requestJson(`/v1/cells?${query}`, { signal });
-      names.push(...cells);
-      query.set("after", next);
-      hasMore = next !== null;
-      const rows = names.sort(compareNames).map((name) => [createCellLink(name)]);
-      renderTable("cell-names", ["Cell"], rows, hasMore ? "Searching…" : "None");
-    }
-    moreButton.hidden = !hasMore;
-    return POLL_INTERVAL_MS;
+    renderNames(current);
+    return 0;
   };
+}
+
+export function clearSearch() {
+  search = undefined;
 }

@@ -1,9 +1,17 @@
 // The page of one cell.
 
-import { formatCellPath, isMemberDown, requestJson, setMembers, streamEvents } from "./api.js";
+import {
+  formatCellPath,
+  getMembers,
+  isMemberDown,
+  isRefusal,
+  requestJson,
+  streamEvents,
+} from "./api.js";
 import { openCallForm } from "./call-form.js";
 import {
   createElement,
+  createValue,
   formatNumber,
   formatTime,
   getElement,
@@ -13,20 +21,23 @@ import {
   truncateText,
 } from "./dom.js";
 import { renderCellErrors } from "./errors.js";
+import { openHistory } from "./history.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const MAX_SHOWN_EVENTS = 50;
+/** A window without the focus closes a stream this long after its first message. */
+const UNFOCUSED_READ_MS = 300;
 const GAP_EVENT = "$gap";
 const VALUE_TABLE_IDS = ["replicas", "timers", "cell-errors", "state", "events", "logs"];
 
-function renderReplicas(replicas, members) {
+function renderReplicas(replicas, header = "Node") {
   const rows = replicas.map(({ name, power, rack, replica_id }) => {
-    const member = members.find((member) => member.replica_id === replica_id);
+    const member = getMembers().find((member) => member.replica_id === replica_id);
     const className = member && !isMemberDown(member) ? "good" : "error";
     const status = createElement("strong", { class: className }, member?.status ?? "removed");
     return [name, power, rack, status];
   });
-  renderTable("replicas", ["Node", "Power", "Rack", "Status"], rows);
+  renderTable("replicas", [header, "Power", "Rack", "Status"], rows);
 }
 
 function formatDueTime({ due_in_ms, status }) {
@@ -63,7 +74,7 @@ function renderMethods(methods) {
     ["Method", "Payload type"],
     methods.map(({ name, is_read_only, payload_type }) => [
       is_read_only ? `${name} (read-only)` : name,
-      payload_type ?? "",
+      payload_type ?? createElement("span", { class: "hint" }, "not declared"),
     ]),
   );
   setChildren("method-names", ...methods.map(({ name }) => createElement("option", {}, name)));
@@ -72,7 +83,7 @@ function renderMethods(methods) {
 function renderState({ entries, next }) {
   const rows = entries.map(({ key, value, is_base64 }) => [
     is_base64 ? `${key} (base64)` : key,
-    truncateText(value),
+    createValue(value),
   ]);
   if (next) rows.push(["…", "Enter a key prefix to see further keys."]);
   renderTable("state", ["Key", "Value"], rows);
@@ -80,6 +91,7 @@ function renderState({ entries, next }) {
 
 function clearValue(placeholder) {
   setChildren("cell-summary");
+  getElement("history").hidden = true;
   for (const id of VALUE_TABLE_IDS) renderTable(id, [], [], placeholder);
 }
 
@@ -97,7 +109,7 @@ function formatEventRow(event, hasNames) {
   const gap = event.name === GAP_EVENT ? JSON.parse(event.payload) : {};
   if (gap.expired) return [formatTime(gap.time), gap.expired, "", "expired"];
   const [time, name, payload] = event.time
-    ? [formatTime(event.time), event.name, truncateText(event.payload)]
+    ? [formatTime(event.time), event.name, createValue(event.payload)]
     : ["…", "", "Entries that are no longer stored"];
   return hasNames ? [time, name, payload, describeExpiry(event)] : [time, payload];
 }
@@ -115,9 +127,12 @@ function createStreamFollower(cell, stream, signal) {
       events.map((event) => formatEventRow(event, hasNames)),
     );
   async function followStream() {
-    for await (const event of streamEvents(formatCellPath(cell, stream), after, signal)) {
-      // A browser has six connections per node for all its tabs. A heartbeat arrives every 2 s.
+    const controller = new AbortController();
+    const streamSignal = AbortSignal.any([signal, controller.signal]);
+    for await (const event of streamEvents(formatCellPath(cell, stream), after, streamSignal)) {
+      // A browser has six connections per node for all its windows. A heartbeat arrives every 2 s.
       if (document.hidden) return;
+      if (!document.hasFocus()) setTimeout(() => controller.abort(), UNFOCUSED_READ_MS);
       after = event.token || after;
       if (!event.time && event.name !== GAP_EVENT) continue;
       const previous = events.find(({ name }) => name === event.name);
@@ -137,23 +152,42 @@ function createStreamFollower(cell, stream, signal) {
 }
 
 /** Returns a function that refreshes the page and returns the time until the next refresh. */
-export function openCellPage(cell, signal) {
+export function openCellPage({ cell }, signal) {
   setChildren("cell-name", cell);
   getElement("state-prefix").value = "";
   clearValue("Unknown");
   renderTable("methods", [], [], "Unknown");
   openCallForm(cell, signal);
   const followers = ["events", "logs"].map((stream) => createStreamFollower(cell, stream, signal));
-  const typePath = `/v1/types/${encodeURIComponent(cell.split("/")[0])}/deployments`;
-  let replicas, shownStateKey;
+  const refreshHistory = openHistory(cell, signal);
+  let replicas, shownStateKey, hasMethods, methodRequest;
 
-  async function refreshValue(members) {
+  /** The request needs the catalog's majority, which the cell does not, so nothing waits for it. */
+  async function refreshMethods(deployment) {
+    try {
+      const path = `/v1/types/${encodeURIComponent(cell.split("/")[0])}/deployments`;
+      const { deployments } = await requestJson(path, { signal });
+      const current = deployments.findLast(({ canary }) => !canary);
+      const info = deployments.at(-1).deployment === deployment ? deployments.at(-1) : current;
+      renderMethods(info.methods);
+      hasMethods = true;
+    } catch (error) {
+      if (signal.aborted || hasMethods) return;
+      const isForbidden = error.code === "forbidden";
+      const text = isForbidden ? "This token may not list the type's methods." : error.message;
+      renderTable("methods", [], [], text);
+    }
+  }
+
+  /** Returns the deployment that the cell has last run, or 0. */
+  async function refreshValue() {
     const info = await requestJson(formatCellPath(cell), { signal });
     if (info.is_deleted) {
       replicas = shownStateKey = undefined;
-      return clearValue("This cell was deleted. A call creates it again.");
+      clearValue("This cell was deleted. A call creates it again.");
+      return 0;
     }
-    renderReplicas((replicas = info.replicas), members);
+    renderReplicas((replicas = info.replicas));
     renderDescription(info);
     for (const followStream of followers) followStream();
     const query = new URLSearchParams({ prefix: getElement("state-prefix").value });
@@ -161,25 +195,30 @@ export function openCellPage(cell, signal) {
     if (stateKey !== shownStateKey)
       renderState(await requestJson(`${formatCellPath(cell, "state")}?${query}`, { signal }));
     shownStateKey = stateKey;
+    await refreshHistory();
+    return info.deployment;
+  }
+
+  async function handleError(error) {
+    if (error.code === "unknown_cell" || isRefusal(error)) {
+      replicas = shownStateKey = undefined;
+      clearValue(isRefusal(error) ? error.message : "This cell does not exist. A call creates it.");
+      return 0;
+    }
+    // Placement needs no quorum, so it shows why a cell is unavailable.
+    if (error.code === "unavailable" && !replicas) {
+      const target = await requestJson(formatCellPath(cell).replace("cells", "targets"), {
+        signal,
+      });
+      renderReplicas(target.replicas, "Expected node");
+    }
+    throw error;
   }
 
   return async () => {
-    const { members } = await requestJson("/v1/members", { signal });
-    setMembers(members);
-    // The member list needs no quorum, so it shows why a cell has become unavailable.
-    if (replicas) renderReplicas(replicas, members);
-    await refreshValue(members).catch((error) => {
-      if (error.code !== "unknown_cell") throw error;
-      replicas = shownStateKey = undefined;
-      clearValue("This cell does not exist. A call creates it.");
-    });
-    await requestJson(typePath, { signal }).then(
-      ({ deployments }) => renderMethods(deployments.at(-1).methods),
-      (error) => {
-        if (error.code !== "forbidden") throw error;
-        renderTable("methods", [], [], "This token may not list the type's methods.");
-      },
-    );
+    if (replicas) renderReplicas(replicas);
+    const deployment = await refreshValue().catch(handleError);
+    methodRequest ??= refreshMethods(deployment).finally(() => (methodRequest = undefined));
     return REFRESH_INTERVAL_MS;
   };
 }

@@ -1,7 +1,9 @@
 // Builds the page. Strings only ever become text nodes or attribute values, never HTML.
 
-const SVG_TAGS = new Set(["svg", "line", "polyline", "text"]);
+const SVG_TAGS = new Set(["svg", "line", "polygon", "polyline", "text"]);
 const MAX_SHOWN_CHARACTERS = 2000;
+
+let timeFormat;
 
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
@@ -52,7 +54,7 @@ export function renderSummary(id, entries) {
   setChildren(id, ...entries.map(createEntry));
 }
 
-export function formatCellHash(cell) {
+function formatCellHash(cell) {
   return `#${new URLSearchParams({ cell })}`;
 }
 
@@ -61,15 +63,35 @@ export function createCellLink(cell) {
   return cell.startsWith("$") ? cell : createElement("a", attributes, cell);
 }
 
+/** A long value scrolls. */
+export function createValue(text) {
+  return createElement("div", { class: "value" }, text);
+}
+
 export function truncateText(text) {
   return text.length > MAX_SHOWN_CHARACTERS ? `${text.slice(0, MAX_SHOWN_CHARACTERS)}…` : text;
 }
 
-/** Formats an RFC 3339 time, or Unix milliseconds, in the browser's time zone. */
+/** Sets the IANA zone of all times. If the browser lacks it, they are in UTC. */
+export function setTimeZone(zone) {
+  const fields = { year: "numeric", month: "2-digit", day: "2-digit", timeZoneName: "short" };
+  const options = { ...fields, hour: "2-digit", minute: "2-digit", second: "2-digit" };
+  try {
+    timeFormat = new Intl.DateTimeFormat("sv", { ...options, timeZone: zone });
+  } catch {
+    timeFormat = new Intl.DateTimeFormat("sv", { ...options, timeZone: "UTC" });
+  }
+}
+
+/** Formats an RFC 3339 time, or Unix milliseconds, in the site's time zone. */
 export function formatTime(time) {
-  return new Date(time).toLocaleString("sv", { timeZoneName: "short" });
+  return timeFormat.format(new Date(time));
 }
 
 export function formatNumber(number) {
   return Math.round(number).toLocaleString("en");
+}
+
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }

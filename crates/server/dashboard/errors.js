@@ -4,20 +4,21 @@ import { requestJson } from "./api.js";
 import {
   createCellLink,
   createElement,
+  createValue,
   formatNumber,
   formatTime,
   renderTable,
-  truncateText,
 } from "./dom.js";
 
 const HEADER = ["Last failure", "Source", "Error"];
 const MAX_SHOWN_CELLS = 20;
 /** Every node takes part in the query, so it runs less often than the page refreshes. */
 const QUERY_INTERVAL_MS = 5000;
-let nextQueryTime = 0;
+/** A cell whose cause has been removed leaves the table after this long. */
+const ERROR_PERIOD = "15m";
 
 function formatError({ last_time, source, method, code, message, count }) {
-  const description = truncateText(`${code}: ${message}`);
+  const description = createValue(`${code}: ${message}`);
   return [formatTime(last_time), `${method} (${source}), ${formatNumber(count)}×`, description];
 }
 
@@ -37,11 +38,20 @@ export function renderCellErrors(errors) {
   renderTable("cell-errors", HEADER, errors.map(formatError));
 }
 
-export async function refreshFailingCells(signal) {
-  if (performance.now() < nextQueryTime) return;
-  nextQueryTime = performance.now() + QUERY_INTERVAL_MS;
+/** Returns a function that refreshes the table of failing cells, if that is due. */
+export function openFailingCells(signal) {
+  let nextQueryTime = 0;
+  return async () => {
+    if (performance.now() < nextQueryTime) return;
+    nextQueryTime = performance.now() + QUERY_INTERVAL_MS;
+    await refreshFailingCells(signal);
+  };
+}
+
+async function refreshFailingCells(signal) {
   try {
-    const list = await requestJson(`/v1/errors?order=recent&limit=${MAX_SHOWN_CELLS}`, { signal });
+    const path = `/v1/errors?order=recent&since=${ERROR_PERIOD}&limit=${MAX_SHOWN_CELLS}`;
+    const list = await requestJson(path, { signal });
     const rows = list.cells.filter(({ errors }) => errors.length).map(formatFailingCell);
     if (list.cell_count > list.cells.length)
       rows.push([
@@ -49,12 +59,11 @@ export async function refreshFailingCells(signal) {
         "",
         "",
         "",
-        `"cellswarm errors" lists all ${formatNumber(list.cell_count)}.`,
+        `"cellswarm errors --since ${ERROR_PERIOD}" lists all ${formatNumber(list.cell_count)}.`,
       ]);
     if (!list.is_complete) rows.push(["…", "", "", "", "Some nodes did not answer."]);
     renderTable("failing-cells", ["Cell", "Timers", ...HEADER], rows);
   } catch (error) {
-    if (signal.aborted) nextQueryTime = 0;
-    else renderTable("failing-cells", [], [], `Unknown: ${error.message}`);
+    if (!signal.aborted) renderTable("failing-cells", [], [], `Unknown: ${error.message}`);
   }
 }

@@ -5,11 +5,13 @@ import {
   createCellLink,
   createElement,
   formatNumber,
+  getElement,
   renderSummary,
   renderTable,
   setChildren,
+  setTimeZone,
 } from "./dom.js";
-import { refreshFailingCells } from "./errors.js";
+import { openFailingCells } from "./errors.js";
 import { renderPlot } from "./plot.js";
 import { refreshPrediction, renderSiteMap } from "./site-map.js";
 
@@ -49,11 +51,17 @@ function createFinding({ severity, message, remedy }) {
   );
 }
 
-/** Returns the time until the next refresh. */
-export async function refreshOverview(signal) {
+/** Returns a function that refreshes the page and returns the time until the next refresh. */
+export function openOverview(_filters, signal) {
+  const refreshFailingCells = openFailingCells(signal);
+  return () => refreshOverview(signal, refreshFailingCells);
+}
+
+async function refreshOverview(signal, refreshFailingCells) {
   const status = await requestJson("/v1/status", { signal });
   const { nodes, cells, time } = status;
   setMembers(nodes);
+  setTimeZone(time.zone);
   const liveCount = nodes.filter((node) => node.health).length;
   const formatCount = (count) => `${cells.is_partial ? "≥ " : ""}${formatNumber(count)}`;
   const countClass = cells.is_partial ? "warning" : "good";
@@ -74,14 +82,16 @@ export async function refreshOverview(signal) {
   setChildren("findings", ...status.findings.map(createFinding));
   renderPlots(status);
   renderSiteMap(status);
-  renderTable(
-    "hottest-cells",
-    ["Cell", "Messages/s"],
-    status.hottest_cells.map((rate) => [
-      createCellLink(rate.cell),
-      formatNumber(rate.messages_per_second),
-    ]),
-  );
+  // A link must not move between aiming and clicking.
+  if (!getElement("hottest-cells").querySelector("a:hover"))
+    renderTable(
+      "hottest-cells",
+      ["Cell", "Messages/s"],
+      status.hottest_cells.map((rate) => [
+        createCellLink(rate.cell),
+        formatNumber(rate.messages_per_second),
+      ]),
+    );
   renderTable(
     "endangered-cells",
     ["Cell", "State"],
@@ -90,6 +100,6 @@ export async function refreshOverview(signal) {
       ...cells.at_risk_examples.map((cell) => [createCellLink(cell), "at risk"]),
     ],
   );
-  await Promise.all([refreshPrediction(), refreshFailingCells(signal)]);
+  await Promise.all([refreshPrediction(), refreshFailingCells()]);
   return status.refresh_interval_ms;
 }

@@ -3,7 +3,9 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdirSync } from "node:fs";
+import { connect } from "node:net";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -32,6 +34,10 @@ export default {
   arm(cell) { cell.setTimer("jam", { delayMs: 0, retry: "always" }); },
   jam() { throw new Error("the relay is jammed"); },
   refuse() { throw new Error("refused"); },
+};`;
+const BED_SOURCE = `export default {
+  record(cell, ph) { cell.state.put("reading", { ph }); cell.recordSample("ph", ph); },
+  store(cell, text) { cell.state.put("reading", text); },
 };`;
 const pageErrors = [];
 let cluster, client, browser, page;
@@ -62,6 +68,7 @@ before(async () => {
   await page.goto(origins[0]);
   await client.deployType("doser", DOSER_SOURCE);
   await client.deployType("relay", RELAY_SOURCE);
+  await client.deployType("bed", BED_SOURCE);
 });
 
 after(async () => {
@@ -100,6 +107,40 @@ function waitForSeparatePress() {
   return setTimeout(1100);
 }
 
+function openLink(name) {
+  return page.getByRole("link", { name, exact: true }).click();
+}
+
+function listColumn(selector, number) {
+  return page.locator(`${selector} td:nth-child(${number})`).allInnerTexts();
+}
+
+async function sendRequest(method, path, body) {
+  const headers = { Authorization: `Bearer ${cluster.token}`, "Content-Type": "application/json" };
+  const response = await fetch(cluster.nodes[0].url + path, { method, headers, body });
+  assert.ok(response.ok, path);
+  return response.json();
+}
+
+async function signIn(token) {
+  await getButton("Sign out").click();
+  await submitField("Token", token);
+}
+
+/** Returns the socket of an MQTT 3.1.1 client with a clean session. */
+async function connectDevice(clientId) {
+  const strings = [clientId, "device", cluster.token].map((text) => [
+    0,
+    text.length,
+    ...Buffer.from(text),
+  ]);
+  const body = [0, 4, ...Buffer.from("MQTT"), 4, 0xc2, 0, 0, ...strings.flat()];
+  const socket = connect(cluster.nodes[1].mqtt.split(":")[1], "127.0.0.1");
+  socket.write(Buffer.from([0x10, body.length, ...body]));
+  await once(socket, "data");
+  return socket;
+}
+
 function openOverview() {
   return page.getByRole("link", { name: "cellswarm" }).click();
 }
@@ -113,7 +154,13 @@ async function assertFitsPhone() {
 
 async function saveScreenshot(name) {
   const directory = process.env.SCREENSHOT_DIRECTORY;
-  if (directory) await page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
+  if (!directory) return;
+  const size = page.viewportSize();
+  await page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
+  await page.setViewportSize({ width: 375, height: 700 });
+  await setTimeout(200);
+  await page.screenshot({ path: `${directory}/${name}-phone.png` });
+  await page.setViewportSize(size);
 }
 
 test("only a valid token signs in", async () => {
@@ -306,7 +353,7 @@ test("a replaced event and a deleted cell are shown as such", async () => {
 test("a repeated search is current, and the list continues through another node", async () => {
   await page.getByLabel("Cell", { exact: true }).fill("later");
   await getButton("List cells").click();
-  await waitForText("#cell-names", "None");
+  await waitForText("#cell-list-status", /^0 cells\.$/);
   await client.call("relay/later", "stop");
   await getButton("List cells").click();
   await waitForText("#cell-names", "relay/later");
@@ -326,6 +373,173 @@ test("cells are found by a part of their name", async () => {
   await getButton("List cells").click();
   await waitForText("#cell-names", "doser/acid");
   assert.deepEqual(await page.locator("#cell-names a").allInnerTexts(), ["doser/acid"]);
+});
+
+test("the table of values is filtered and sorted, and its address can be reloaded", async () => {
+  const record = (_, index) => client.call(`bed/${index}`, "record", (500 + index) / 100);
+  await Promise.all(Array.from({ length: 250 }, record));
+  await client.call("bed/text", "store", MARKUP);
+  await openLink("Values");
+  await page.getByLabel("Cells").fill("bed/*");
+  await submitField("State key", "reading");
+  await waitForText("#values-status", "251 matching cells");
+  await getButton("Show more (51 remain)").click();
+  await waitForText("#values-table", MARKUP);
+  await page.getByLabel("Field").fill("/ph");
+  await submitField("Condition", "> 7.455");
+  await waitForText("#values-status", "4 matching cells");
+  await page.reload();
+  await getButton("Value").click();
+  await getButton("Value").click();
+  assert.deepEqual(await listColumn("#values-table", 2), ["7.49", "7.48", "7.47", "7.46"]);
+  assert.equal(await page.title(), "Values · cellswarm");
+  await saveScreenshot("values");
+  await assertFitsPhone();
+  await submitField("Condition", "above 7");
+  await waitForText("#values-status", "invalid_request");
+  await page.locator("body:not(.stale)").waitFor();
+});
+
+test("a search counts its cells, starts with the exact name, and survives Back", async () => {
+  await page.setViewportSize({ width: 375, height: 600 });
+  await page.getByLabel("Cell", { exact: true }).fill("bed/");
+  await getButton("List cells").click();
+  await waitForText("#cell-list-status", /^251 cells\.$/);
+  await getButton("Show more (51 remain)").click();
+  await openLink("bed/249");
+  await waitForText("#state", "7.49");
+  assert.deepEqual(
+    [await page.evaluate("scrollY"), await page.title()],
+    [0, "bed/249 · cellswarm"],
+  );
+  await page.goBack();
+  await waitForText("#cell-names", "bed/249");
+  await page.waitForFunction("scrollY > 1000");
+  await page.setViewportSize({ width: 1280, height: 720 });
+
+  // The pages of a large site end before they reach the exact name.
+  const cells = Array.from({ length: 5000 }, (_, index) => `bed/17-${index}`);
+  await page.route("**/v1/cells?*", (route) => route.fulfill({ json: { cells, next: "9" } }), {
+    times: 1,
+  });
+  await page.getByLabel("Cell", { exact: true }).fill("17");
+  await getButton("List cells").click();
+  await waitForText("#cell-list-status", "5,001 cells. More cells match");
+  assert.equal((await listColumn("#cell-names", 1))[0], "bed/17");
+});
+
+test("the cell page plots a series in the site's time zone", async () => {
+  await sendRequest("PUT", "/v1/time/zone", JSON.stringify({ zone: "Asia/Kathmandu" }));
+  await page.reload();
+  await submitField("Cell", "bed/100");
+  await waitForText("#history-sample", "GMT+5:45: mean 6, from 6 to 6, n = 1");
+  const samples = Array.from({ length: 288 }, (_, index) => {
+    const mean = 6.1 + (index % 60) / 150 + Math.sin(index) / 50;
+    const time_ms = Date.now() - (288 - index) * 300_000;
+    return {
+      time_ms,
+      mean,
+      minimum: mean - 0.05,
+      maximum: mean + 0.08,
+      count: 30,
+      is_time_verified: true,
+    };
+  }).toSpliced(100, 20);
+  const json = { interval_ms: 300_000, samples };
+  await page.route("**/history/ph?since=1d", (route) => route.fulfill({ json }));
+  await page.getByLabel("Range").selectOption("1d");
+  await waitForText("#history-sample", "n = 30");
+  assert.equal(await page.locator("#history-plot polyline").count(), 2);
+  await page.locator("#history-plot").hover({ position: { x: 20, y: 50 } });
+  await waitForText("#history-sample", "mean 6.1, from 6.05 to 6.18");
+  await saveScreenshot("history");
+  await assertFitsPhone();
+  await submitField("Cell", "bed/text");
+  await waitForText("#state", MARKUP);
+  assert.ok(await page.locator("#history").isHidden());
+});
+
+test("the devices are listed with the offline ones first", async () => {
+  const sockets = await Promise.all(["probe-1", "probe-2", MARKUP].map(connectDevice));
+  await once(sockets[1].end(), "close");
+  await openLink("Devices");
+  await waitForText("#devices-status", "3 devices, 1 offline");
+  assert.deepEqual(await listColumn("#devices-table", 1), ["probe-2", MARKUP, "probe-1"]);
+  await saveScreenshot("devices");
+  await assertFitsPhone();
+  await page.getByLabel("Only offline").check();
+  await waitForText("#devices-status", "1 device, 1 offline");
+  for (const socket of sockets) socket.destroy();
+});
+
+test("the audit log has a call from the page, whose error does not look like a reply", async () => {
+  await submitField("Cell", "bed/7");
+  await submitField("Method", "absent");
+  await waitForText("#reply.error", "unknown_method");
+  await page.getByLabel("Method").fill("store");
+  await submitField("Payload", JSON.stringify("x".repeat(3000) + "end"));
+  await waitForText("#reply:not(.error)", "null");
+  await waitForText("#state", "xend");
+  await openLink("Audit log");
+  await waitForText("#audit-table", "time zone");
+  await saveScreenshot("audit");
+  await assertFitsPhone();
+  await submitField("Action or target", "bed/7");
+  await waitForText("#audit-status", "1 action at");
+  await waitForText("#audit-table", "call storebed/7ok");
+});
+
+test("a narrow token and a mistyped type get a reason, and no stale page", async () => {
+  const grant = { name: "narrow", scopes: ["read"], cells: ["bed/1"] };
+  await signIn((await sendRequest("POST", "/v1/tokens", JSON.stringify(grant))).token);
+  await waitForText("body:not(.stale) #audit-status", "forbidden");
+  assert.doesNotMatch(await page.locator("body").textContent(), /call store/);
+  await submitField("Cell", "bed/2");
+  await waitForText("body:not(.stale) #state", "does not cover the cell");
+  await signIn(cluster.token);
+  await submitField("Cell", "bedd/1");
+  await waitForText("body:not(.stale) #state", "is not deployed");
+});
+
+test("the cell page is current while the catalog has no majority", async () => {
+  const json = { error: "unavailable", message: "the catalog has no majority" };
+  await page.route("**/kv/deployments", (route) => route.fulfill({ status: 500, json }));
+  await client.call("kv/working", "put", { key: "a", value: 1 });
+  await submitField("Cell", "kv/working");
+  await waitForText("body:not(.stale) #methods", "no majority");
+  await page.unroute("**/kv/deployments");
+  await waitForText("#methods", "putnot declared");
+});
+
+test("Send works beside four other visible windows", async () => {
+  const context = await browser.newContext();
+  const windows = [];
+  for (let index = 0; index < 5; index++) {
+    const window = await context.newPage();
+    await window.addInitScript(`sessionStorage.setItem("cellswarm-token", "${cluster.token}");
+      document.hasFocus = () => ${index === 4};`);
+    await client.call(`doser/window-${index}`, "dose", { milliliters: 1 });
+    await window.goto(`${new URL(page.url()).origin}/#cell=doser/window-${index}`);
+    await window.locator("#logs", { hasText: "dosed 1" }).waitFor();
+    windows.push(window);
+  }
+  await windows[4].getByLabel("Method").fill("count");
+  await windows[4].keyboard.press("Enter");
+  await windows[4].locator("#reply", { hasText: /^1$/ }).waitFor();
+  await client.call("doser/window-0", "dose", { milliliters: 2 });
+  await windows[0].locator("#logs", { hasText: "dosed 2" }).waitFor();
+  await context.close();
+});
+
+test("a page at localhost continues through another node", async () => {
+  const local = await browser.newPage();
+  await local.addInitScript(`sessionStorage.setItem("cellswarm-token", "${cluster.token}")`);
+  const origin = cluster.nodes[0].url.replace("127.0.0.1", "localhost");
+  await local.goto(origin);
+  await local.locator("#summary", { hasText: "5 / 5" }).waitFor();
+  await local.route(`${origin}/v1/**`, (route) => route.abort());
+  await local.locator("#origin", { hasText: "Connected through http://127" }).waitFor();
+  await local.close();
 });
 
 test("a failing cell is listed, and its link keeps the focus through a change", async () => {
@@ -443,6 +657,21 @@ test("an unavailable cell shows its state as unknown", async () => {
   await openDoser("doser/acid");
   await waitForText("#error", "unavailable");
   assert.equal(await page.locator("#state").innerText(), "Unknown");
+  await waitForText("#replicas", "Expected node");
+  assert.equal(await page.locator("#replicas .error").count(), 3);
+  await getButton("Send").click();
+  await waitForText("#reply-note", "was not sent");
+  assert.doesNotMatch(await page.locator("#reply").innerText(), /unknown/);
+  await page.mouse.wheel(0, 2000);
+  await page.waitForFunction("scrollY > 0");
+  assert.equal((await page.locator("#error").boundingBox()).y, 0);
+  await saveScreenshot("unavailable");
+});
+
+test("a search during an outage says that cells are missing", async () => {
+  await page.getByLabel("Cell", { exact: true }).fill("doser");
+  await getButton("List cells").click();
+  await waitForText("body:not(.stale) #cell-list-status", "cells may be missing");
   await openOverview();
 });
 

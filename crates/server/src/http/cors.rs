@@ -2,7 +2,7 @@
 //!
 //! No request is authenticated by a cookie, so an allowed page still needs a token.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,7 +37,10 @@ pub fn parse_origin(text: &str) -> Result<String, &'static str> {
 
 fn is_swarm_origin(control: &Control, origin: &HeaderValue) -> bool {
     let uri = Uri::try_from(origin.as_bytes()).ok();
-    let ip = uri.and_then(|uri| uri.host()?.trim_matches(['[', ']']).parse::<IpAddr>().ok());
+    let ip = uri.and_then(|uri| match uri.host()? {
+        "localhost" => Some(Ipv4Addr::LOCALHOST.into()),
+        host => host.trim_matches(['[', ']']).parse::<IpAddr>().ok(),
+    });
     ip.is_some_and(|ip| {
         let members = control.get_members();
         let mut http_addresses = members.iter().filter_map(|member| member.profile.http_address);

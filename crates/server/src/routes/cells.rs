@@ -10,8 +10,8 @@ use axum::routing::post;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use cellswarm_api::{
-    CellInfo, CellList, CellListQuery, CellVersion, ForceQuery, ReplicaInfo, Scope, StateEntry,
-    StateList, StateQuery, headers, paths,
+    CellInfo, CellList, CellListQuery, CellTarget, CellVersion, ForceQuery, ReplicaInfo, Scope,
+    StateEntry, StateList, StateQuery, headers, paths,
 };
 use cellswarm_control::{Call, Resource, describe_error};
 use cellswarm_types::{
@@ -37,6 +37,7 @@ pub fn create_router() -> ApiRouter {
         .routes(routes!(call_cell))
         .routes(routes!(inspect_cell, delete_cell))
         .routes(routes!(get_version))
+        .routes(routes!(get_target))
         .routes(routes!(read_state))
         .routes(routes!(list_cells));
     // A literal segment takes precedence over `{method}`, but a method may have the same name.
@@ -149,6 +150,18 @@ async fn inspect_cell(
         timers: description.timers.into_iter().map(describe_timer).collect(),
         errors: description.errors.into_iter().map(describe_error).collect(),
     }))
+}
+
+/// Returns the members on which a cell belongs. It needs no quorum, and the cell need not exist.
+#[utoipa::path(get, path = paths::CELL_TARGET, responses((status = OK, body = CellTarget)))]
+async fn get_target(
+    caller: Caller,
+    CellPath { cell, .. }: CellPath,
+) -> ApiResult<Json<CellTarget>> {
+    let control = caller.authorize_resource(Scope::Read, &cell)?;
+    let replicas = control.node().select_replicas(&cell).await?.into_iter();
+    let replicas = replicas.map(|replica| describe_replica(&caller.state, replica)).collect();
+    Ok(Json(CellTarget { replicas }))
 }
 
 fn describe_replica(state: &ServerState, replica: ReplicaId) -> ReplicaInfo {
