@@ -10,8 +10,10 @@ const MAX_UNANSWERED_MESSAGES = 20;
 const DOUBLE_PRESS_MS = 1000;
 const DUPLICATE_NOTE =
   "The message ran earlier and did not run again, so its reply may be out of date.";
+/** The message took effect, although it has no reply. */
+const APPLIED_CODES = ["already_applied", "reply_expired"];
 /** These errors come from the cell's record of the message ID, so they hold for every attempt. */
-const CONCLUSIVE_CODES = ["already_applied", "handler_error", "handler_trapped", "state_too_large"];
+const CONCLUSIVE_CODES = [...APPLIED_CODES, "handler_error", "handler_trapped", "state_too_large"];
 /** By cell: the promise of the result of the message in progress. It outlives its page. */
 const pendingReplies = new Map();
 /** By cell: the note on the last Send that was refused during the message in progress. */
@@ -69,7 +71,7 @@ async function sendLastMessage(cell, isRetry) {
   // The refusal of a retry says nothing about the earlier attempt.
   const isRefused = !isRetry && ![undefined, "unavailable", "overloaded"].includes(code);
   if (isRecorded || isRefused) {
-    const mayHaveEffect = !hasFailed || code === "already_applied";
+    const mayHaveEffect = !hasFailed || APPLIED_CODES.includes(code);
     if (mayHaveEffect) for (const message of earlierMessages) message.isSuperseded = true;
     storeUnansweredMessages(cell, earlierMessages);
   }

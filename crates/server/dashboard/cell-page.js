@@ -169,7 +169,7 @@ export function openCellPage({ cell }, signal) {
       const { deployments } = await requestJson(path, { signal });
       const current = deployments.findLast(({ canary }) => !canary);
       const info = deployments.at(-1).deployment === deployment ? deployments.at(-1) : current;
-      renderMethods(info.methods);
+      renderMethods(info.methods.filter((method) => !method.is_private));
       hasMethods = true;
     } catch (error) {
       if (signal.aborted || hasMethods) return;

@@ -246,6 +246,28 @@ fn create_busy_model(round_count: u64) -> Model {
 }
 
 #[test]
+fn reset_sender_reuses_its_sequences_although_the_log_has_them() {
+    for restart_step in 0..4 {
+        let mut model = create_busy_model(5);
+        let senders = vec![SenderId(xxh3_64_with_seed(&0_u64.to_le_bytes(), 0))];
+        let reset = create_request(CELL, Operation::ResetSenders { senders });
+        for step in 0..3 {
+            if step == restart_step {
+                model.restart_replicas();
+            }
+            if step == 0 {
+                let response = model.cluster.execute_request(0, reset.clone()).unwrap();
+                assert_eq!(response.decode_body(), Ok(std::mem::take(&mut model.sequences[0])));
+                model.messages.retain(|message| message.sender != 0);
+            } else {
+                model.send_messages((0..2 * SENDER_COUNT).map(|index| index % SENDER_COUNT), true);
+            }
+        }
+        model.check_retries(0..model.messages.len(), 5);
+    }
+}
+
+#[test]
 fn matches_the_golden_sender_log() {
     let mut model = Model::new(0);
     model.cluster.nodes.iter_mut().for_each(|node| node.environment.fixed_swarm_time = Some(3000));

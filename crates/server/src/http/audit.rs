@@ -38,6 +38,8 @@ const ACTION_NAMES: &[(&str, &str, &str)] = &[
     (paths::CLIENT, "", "client delete"),
     (paths::TYPE, "deploy", "deployment remove"),
     (paths::TYPE_ROLLBACK, "deployment rollback", ""),
+    ("/v1/types/{type}/canary", "deploy canary", "deployment rollback"),
+    ("/v1/types/{type}/promote", "deployment promote", ""),
     (paths::TIME, "time set", ""),
     (paths::TIME_ZONE, "time zone", ""),
     (paths::TIME_SOURCES, "time sources", ""),
