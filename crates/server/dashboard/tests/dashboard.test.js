@@ -111,6 +111,10 @@ function openLink(name) {
   return page.getByRole("link", { name, exact: true }).click();
 }
 
+function waitForScroll(minPixels) {
+  return page.waitForFunction((pixels) => globalThis.scrollY > pixels, minPixels);
+}
+
 function listColumn(selector, number) {
   return page.locator(`${selector} td:nth-child(${number})`).allInnerTexts();
 }
@@ -414,7 +418,7 @@ test("a search counts its cells, starts with the exact name, and survives Back",
   );
   await page.goBack();
   await waitForText("#cell-names", "bed/249");
-  await page.waitForFunction("scrollY > 1000");
+  await waitForScroll(1000);
   await page.setViewportSize({ width: 1280, height: 720 });
 
   // The pages of a large site end before they reach the exact name.
@@ -663,7 +667,7 @@ test("an unavailable cell shows its state as unknown", async () => {
   await waitForText("#reply-note", "was not sent");
   assert.doesNotMatch(await page.locator("#reply").innerText(), /unknown/);
   await page.mouse.wheel(0, 2000);
-  await page.waitForFunction("scrollY > 0");
+  await waitForScroll(50);
   assert.equal((await page.locator("#error").boundingBox()).y, 0);
   await saveScreenshot("unavailable");
 });
