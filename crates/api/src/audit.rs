@@ -52,7 +52,8 @@ pub struct AuditEntry {
     pub target: String,
     /// The method of a call, or the options of another action. It never has a payload.
     pub details: String,
-    /// `ok` or an error code; null while the action runs, or if its node did not learn the outcome.
+    /// `ok`, `duplicate` for a call that had run before, or an error code. Null while
+    /// the action runs, or if its node did not learn the outcome.
     pub outcome: Option<String>,
     /// For a call, the cause ID that its sends, timers and events inherit.
     pub cause_id: Option<String>,

@@ -108,7 +108,7 @@ export function openAuditPage({ since = "1d", caller, search, cause }, signal) {
   const createOutcome = ({ outcome }) =>
     createElement(
       "strong",
-      { class: { ok: "good", null: "" }[outcome] ?? "error" },
+      { class: { ok: "good", duplicate: "", null: "" }[outcome] ?? "error" },
       outcome ?? "unknown",
     );
   const columns = [

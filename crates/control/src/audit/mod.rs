@@ -69,9 +69,14 @@ impl RunningAction {
         self.entry.details = sanitize_text(format!("{details} {}", self.entry.details).trim());
     }
 
-    /// Does not wait for the log.
-    pub fn record_outcome(mut self, error: Option<ErrorCode>) {
-        self.entry.outcome = Some(error.map_or("ok", ErrorCode::as_str).into());
+    /// Takes the error, or whether the result was that of an earlier attempt. Does not wait for the log.
+    pub fn record_outcome(mut self, is_duplicate: Result<bool, ErrorCode>) {
+        let outcome = match is_duplicate {
+            Ok(false) => "ok",
+            Ok(true) => "duplicate",
+            Err(code) => code.as_str(),
+        };
+        self.entry.outcome = Some(outcome.into());
         self.control.audit_queue.update_entry(self.key, &self.entry);
     }
 }
@@ -138,7 +143,8 @@ impl Control {
         let action = self.record_call(credential, interface, &mut request, deadline).await;
         let result = self.node.submit(request, deadline.get_remaining_time()).await;
         if let Some(action) = action {
-            action.record_outcome(result.as_ref().err().map(|error| error.code));
+            let is_duplicate = result.as_ref().map(|response| response.is_duplicate);
+            action.record_outcome(is_duplicate.map_err(|error| error.code));
         }
         result
     }

@@ -486,6 +486,7 @@ test("the audit log has a call from the page, whose error does not look like a r
   await waitForText("#state", "xend");
   await openLink("Audit log");
   await waitForText("#audit-table", "time zone");
+  await waitForText("#audit-table", /doser\/baseduplicate(\w{16}).*doser\/baseok\1/);
   await saveScreenshot("audit");
   await assertFitsPhone();
   await submitField("Action or target", "bed/7");
@@ -666,9 +667,11 @@ test("an unavailable cell shows its state as unknown", async () => {
   await getButton("Send").click();
   await waitForText("#reply-note", "was not sent");
   assert.doesNotMatch(await page.locator("#reply").innerText(), /unknown/);
-  await page.mouse.wheel(0, 2000);
+  await page.setViewportSize({ width: 375, height: 600 });
+  await page.locator("#logs").scrollIntoViewIfNeeded();
   await waitForScroll(50);
   assert.equal((await page.locator("#error").boundingBox()).y, 0);
+  await page.setViewportSize({ width: 1280, height: 720 });
   await saveScreenshot("unavailable");
 });
 

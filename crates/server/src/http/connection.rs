@@ -92,7 +92,9 @@ async fn serve_connection(
                 Ok(response) => {
                     let response = response.await?;
                     if let Some(action) = owner.lock_action().take() {
-                        action.record_outcome(response.extensions().get().copied());
+                        action.record_outcome(
+                            response.extensions().get().copied().map_or(Ok(false), Err),
+                        );
                     }
                     reserve_response(&owner.get_memory(&state.control).responses, response).await
                 }
