@@ -494,6 +494,24 @@ test("the audit log has a call from the page, whose error does not look like a r
   await waitForText("#audit-table", "call storebed/7ok");
 });
 
+test("a canary is listed with its failures, and its cells with its methods", async () => {
+  const source = BED_SOURCE.replace("store(", "jam() { throw new Error('jammed'); }, store(");
+  await sendRequest("PUT", "/v1/types/bed/canary?cells=bed/24*", source);
+  await client.call("bed/24", "record", 6);
+  await assert.rejects(client.call("bed/24", "jam"));
+  await submitField("Cell", "bed/24");
+  await waitForText("#methods", "jam");
+  await submitField("Cell", "bed/3");
+  await waitForText("#methods", /^(?!.*jam).*record/);
+  await openLink("Types");
+  await waitForText("#types-table tr", /canary: bed\/24\*.*21$/);
+  await saveScreenshot("types");
+  await assertFitsPhone();
+  await sendRequest("DELETE", "/v1/cells/bed/24");
+  await openLink("Audit log");
+  await waitForText("#audit-table", "deploy canary cells=bed/24*");
+});
+
 test("a narrow token and a mistyped type get a reason, and no stale page", async () => {
   const grant = { name: "narrow", scopes: ["read"], cells: ["bed/1"] };
   await signIn((await sendRequest("POST", "/v1/tokens", JSON.stringify(grant))).token);
