@@ -68,7 +68,7 @@ pub struct TokenGrant {
     #[serde(default = "get_default_request_rate")]
     pub max_request_rate: u32,
     /// True if each call that can write goes to the audit log, on every interface.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_audited: bool,
 }
 

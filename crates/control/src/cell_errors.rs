@@ -7,9 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_api::{
-    ErrorInfo, FailingCell, FailingCellList, FailingCellOrder, FailingCellQuery, TokenGrant,
-};
+use cellswarm_api::{ErrorInfo, FailingCell, FailingCellList, FailingCellOrder, FailingCellQuery};
 use cellswarm_calendar::{format_unix_time, parse_past_time};
 use cellswarm_types::{
     CellDescription, CellError, CellName, ErrorRecord, FailureSummary, Operation, ReplicaId,
@@ -18,7 +16,7 @@ use cellswarm_types::{
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::credential::covers_cell;
+use crate::credential::CellLimits;
 use crate::{Control, Credential, Deadline, PeerService, ServiceId};
 
 const DEFAULT_LIMIT: u32 = 100;
@@ -33,7 +31,7 @@ pub(crate) struct FailureQuery {
     since: UnixTime,
     type_name: Option<String>,
     /// Each node filters by it, so that no count, cursor or flag depends on another cell.
-    grant: TokenGrant,
+    limits: CellLimits,
     order: FailingCellOrder,
     /// A sort key.
     after: String,
@@ -56,7 +54,7 @@ pub(crate) struct FailureReport {
 impl FailureQuery {
     fn matches_name(&self, name: &CellName) -> bool {
         !name.is_system()
-            && covers_cell(&self.grant, name)
+            && self.limits.covers_cell(name)
             && self.type_name.as_ref().is_none_or(|selected| selected == name.type_name())
     }
 
@@ -104,13 +102,13 @@ pub fn describe_error(record: ErrorRecord) -> ErrorInfo {
 
 fn parse_query(
     query: FailingCellQuery,
-    grant: TokenGrant,
+    limits: CellLimits,
     now: UnixTime,
 ) -> Result<FailureQuery, CellError> {
     let limit = crate::listing::parse_limit(query.limit, DEFAULT_LIMIT, MAX_LIMIT)?;
     let since = query.since.as_deref().map_or(Ok(0), |text| parse_past_time(text, now))?;
     let (order, after) = (query.order.unwrap_or_default(), query.after.unwrap_or_default());
-    Ok(FailureQuery { since, type_name: query.type_name, grant, order, after, limit })
+    Ok(FailureQuery { since, type_name: query.type_name, limits, order, after, limit })
 }
 
 impl Control {
@@ -122,7 +120,7 @@ impl Control {
         deadline: Deadline,
     ) -> Result<FailingCellList, CellError> {
         let now = self.node.read_clock().calendar.unix_ms;
-        let query = parse_query(query, credential.grant.clone(), now)?;
+        let query = parse_query(query, credential.get_cell_limits(), now)?;
         let _slot = crate::listing::acquire_listing_slot(deadline).await?;
         let phase_timeout = FAILOVER_TIMEOUT.min(deadline.get_remaining_time() / 3);
         let collection = self.collect_failures(&query, Deadline::after(phase_timeout));

@@ -9,6 +9,7 @@ use std::time::Instant;
 use cellswarm_api::{CellPattern, Scope, TokenGrant};
 use cellswarm_types::{CellError, CellName, ErrorCode};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::digest::Digest;
 use crate::rate_limit::RateLimiter;
@@ -48,7 +49,7 @@ impl<'a> From<&'a CellName> for Resource<'a> {
 /// An authenticated token. A connection may keep it, because each use checks for revocation.
 pub struct Credential {
     catalog_key: String,
-    pub(crate) grant: TokenGrant,
+    grant: TokenGrant,
     is_revoked: AtomicBool,
     rate_limiter: Option<Mutex<RateLimiter>>,
     pub memory: ClientMemory,
@@ -67,11 +68,29 @@ fn covers_cells(
     is_allowed(&grant.types, |name| name == type_name) && is_allowed(&grant.cells, matches)
 }
 
-pub(crate) fn covers_cell(grant: &TokenGrant, cell: &CellName) -> bool {
-    covers_cells(grant, cell.type_name(), |pattern| pattern.matches_cell(cell))
+fn covers_cell(types: &[String], cells: &[CellPattern], cell: &CellName) -> bool {
+    is_allowed(types, |name| name == cell.type_name())
+        && is_allowed(cells, |pattern| pattern.matches_cell(cell))
+}
+
+/// The cells that a token covers, for a request to other nodes. A grant itself has only a JSON form.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CellLimits {
+    types: Vec<String>,
+    cells: Vec<CellPattern>,
+}
+
+impl CellLimits {
+    pub fn covers_cell(&self, cell: &CellName) -> bool {
+        covers_cell(&self.types, &self.cells, cell)
+    }
 }
 
 impl Credential {
+    pub(crate) fn get_cell_limits(&self) -> CellLimits {
+        CellLimits { types: self.grant.types.clone(), cells: self.grant.cells.clone() }
+    }
+
     /// Identifies the token without revealing it.
     pub fn catalog_key(&self) -> &str {
         &self.catalog_key
@@ -110,7 +129,7 @@ impl Credential {
     }
 
     pub fn covers_cell(&self, cell: &CellName) -> bool {
-        covers_cell(&self.grant, cell)
+        covers_cell(&self.grant.types, &self.grant.cells, cell)
     }
 
     /// Only a token without limits covers a `name` that fails to parse, such as a system cell's.

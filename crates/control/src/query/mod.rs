@@ -100,7 +100,7 @@ impl Control {
         let share = limit / host_count;
         let survey = StateSurvey {
             query_id: rand::random(),
-            selection: CellSelection { pattern, grant: credential.grant.clone(), first_cell },
+            selection: CellSelection { pattern, limits: credential.get_cell_limits(), first_cell },
             selector,
             limits: ReadLimits {
                 match_count: limit.min(share + 2 * share.isqrt() + SPARE_MATCH_COUNT),

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_api::TokenGrant;
 use cellswarm_protocol::query::{
     BallotClaim, CellSetDigest, Confirmation, ReadLimits, ReadResult, Reading, ScannedReplica,
     SelectedValue, StateSelector,
@@ -18,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::credential::covers_cell;
+use crate::credential::CellLimits;
 use crate::{Control, Deadline, PeerService, ServiceId};
 
 /// A page ends where one member has examined this many of its cells.
@@ -47,7 +46,7 @@ impl Default for SurveyState {
 pub(super) struct CellSelection {
     pub pattern: CellPattern,
     /// Each member filters by it, so that no count or cursor depends on another cell.
-    pub grant: TokenGrant,
+    pub limits: CellLimits,
     pub first_cell: CellId,
 }
 
@@ -144,11 +143,11 @@ impl Control {
 
     async fn scan_selection(
         &self,
-        CellSelection { pattern, grant, first_cell }: &CellSelection,
+        CellSelection { pattern, limits, first_cell }: &CellSelection,
         mut visit: impl FnMut(ScannedReplica),
     ) -> Result<(), CellError> {
         let scan = self.node.scan_replicas(*first_cell, |replica| {
-            if pattern.matches_cell(&replica.name) && covers_cell(grant, &replica.name) {
+            if pattern.matches_cell(&replica.name) && limits.covers_cell(&replica.name) {
                 visit(replica);
             }
         });
