@@ -5,9 +5,13 @@ use bytes::Bytes;
 use cellswarm_types::codec::{DecodeError, decode, decode_next, encode_into};
 use cellswarm_types::{CellError, MessageId, Version};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::reply_blocks::BlockList;
 use super::reply_list::{PayloadHash, ReplyList, StoredReply};
+
+/// Most senders have one, and a separate allocation would be a cache miss for each message.
+type Ranges = SmallVec<[(u64, u64); 2]>;
 
 /// What one sender's entry may hold.
 pub(super) struct EntryLimits {
@@ -40,7 +44,7 @@ pub(super) struct SenderEntry {
     /// Messages with a lower `since` or `issued_at_s` may belong to an evicted entry of this sender.
     pub horizon: Version,
     /// Inclusive, ascending ranges of the applied sequences whose replies are gone.
-    applied: Vec<(u64, u64)>,
+    applied: Ranges,
     /// Nothing is known about the sequences at or below this one.
     pub floor: Option<u64>,
     pub last_version: Version,
@@ -217,7 +221,7 @@ impl SenderEntry {
         let floor = retry_window.and_then(|window| sequence.saturating_sub(window).checked_sub(1));
         if let Some(floor) = floor.filter(|_| floor > self.floor) {
             self.floor = Some(floor);
-            self.applied.retain(|&(_, end)| end > floor);
+            self.applied.retain(|&mut (_, end)| end > floor);
             self.replies.remove_sequences_through(floor);
         }
     }
@@ -271,7 +275,7 @@ impl SenderEntry {
     }
 }
 
-fn insert_sequence(ranges: &mut Vec<(u64, u64)>, sequence: u64) {
+fn insert_sequence(ranges: &mut Ranges, sequence: u64) {
     let index = ranges.partition_point(|&(_, end)| end < sequence);
     if ranges.get(index).is_some_and(|&(start, _)| start <= sequence) {
         return;
