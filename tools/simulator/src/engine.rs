@@ -178,6 +178,9 @@ impl NativeEngine {
         if let (true, byte_count @ 1..) = (state.is_empty(), self.parameters.initial_state_bytes) {
             effects.writes.push(("initial".into(), Some(self.generate_bytes(byte_count))));
         }
+        if let byte_count @ 1.. = self.parameters.rewritten_bytes {
+            effects.writes.push(("rewritten".into(), Some(self.generate_bytes(byte_count))));
+        }
         if let row_count @ 1.. = self.parameters.row_count {
             change_rows(&mut self.random, invocation, row_count, &mut effects);
         }

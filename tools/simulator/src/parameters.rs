@@ -56,6 +56,8 @@ pub struct EngineParameters {
     pub padding_bytes: usize,
     /// The size of a further incompressible entry, which only the first write of a cell stores.
     pub initial_state_bytes: usize,
+    /// The size of a further incompressible entry, which each write replaces.
+    pub rewritten_bytes: usize,
     /// The number of further entries of about 200 bytes, of which each write changes one.
     pub row_count: usize,
     /// If set, an `append` also emits an event, sends to a cell and sets a timer with this delay.
@@ -199,6 +201,7 @@ impl Parameters {
                 padding_bytes: random.draw_element(&[0, 0, 0, 600, 3000, 12_000]),
                 initial_state_bytes: 0,
                 defers_replies: false,
+                rewritten_bytes: 0,
                 row_count: 0,
                 effect_cell: None,
                 timer_delay: random

@@ -63,7 +63,11 @@ impl Host {
             return Some(time);
         }
         let has_room = self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES;
-        let continue_at = if has_room { self.run_steps(context, record, queue) } else { None };
+        let continue_at = if has_room {
+            self.run_steps(context, record, queue)
+        } else {
+            self.refuse_late_calls(context, queue)
+        };
         if !self.is_awaiting_majority() {
             self.discard_blocked_outcome(queue);
         }

@@ -18,7 +18,7 @@ use crate::scheduler::LARGE_WRITE_RETRY_INTERVAL;
 
 /// A call with over [`MAX_SMALL_EFFECT_BYTES`] of effects waits while all cells together have this much.
 const MAX_NODE_UNCOMMITTED_BYTES: usize = UNSYNCED_LOG_BYTES / 2;
-const MAX_SMALL_EFFECT_BYTES: usize = 16 << 10;
+pub(super) const MAX_SMALL_EFFECT_BYTES: usize = 16 << 10;
 
 /// A delta that the followers have committed stays in memory until the local log has it too.
 fn has_delta_memory(context: &Context) -> bool {
@@ -35,7 +35,33 @@ fn has_link_room(context: &mut Context, record: &Record) -> bool {
     context.node.scheduler.large_writes.has_room(context.now, backlogs.into_iter())
 }
 
+/// The ingress would only repeat a publish, and a refusal reorders its stream.
+fn is_refusable(call: &Delivery) -> bool {
+    call.get_class() > WorkClass::Committed
+        && call.forwarded.request.get_stream_position().is_none()
+}
+
+fn would_miss_deadline(context: &Context, call: &Delivery) -> bool {
+    context.node.scheduler.large_writes.would_miss_deadline(context.now, call.get_deadline())
+        && is_refusable(call)
+}
+
 impl Host {
+    /// Refuses the first calls of `queue`, which wait for a large change or for room for one, if they
+    /// might time out. Returns the time of the next check.
+    pub(super) fn refuse_late_calls(
+        &mut self,
+        context: &mut Context,
+        queue: &mut VecDeque<Delivery>,
+    ) -> Option<Timestamp> {
+        while let Some(call) = queue.pop_front_if(|first| would_miss_deadline(context, first)) {
+            call.refuse(context, self.admission.create_refusal_feedback(context.now));
+            // The next call may be small.
+            self.expected_delta_bytes = 0;
+        }
+        queue.front().is_some_and(is_refusable).then(|| context.now + LARGE_WRITE_RETRY_INTERVAL)
+    }
+
     /// Returns the time of the next attempt, if the next step would repeat a call with large effects
     /// for which there is still no room. Refuses that call once it has waited too long.
     pub(super) fn delay_large_write(
@@ -52,6 +78,10 @@ impl Host {
         {
             return None;
         }
+        self.refuse_late_calls(context, queue);
+        if self.expected_delta_bytes == 0 {
+            return Some(context.now);
+        }
         let (now, has_room) = (context.now, has_link_room(context, record));
         if has_room && has_delta_memory(context) {
             let effect_bytes = self.expected_delta_bytes as usize;
@@ -59,10 +89,9 @@ impl Host {
             return None;
         }
         let large_writes = &mut context.node.scheduler.large_writes;
-        // The ingress would only repeat a publish, and a refusal reorders its stream.
         let refused = queue.pop_front_if(|first| {
             !has_room
-                && first.forwarded.request.get_stream_position().is_none()
+                && is_refusable(first)
                 && large_writes.try_refuse_call(now, first.received_at, first.get_deadline())
         });
         let Some(refused) = refused else { return Some(now + LARGE_WRITE_RETRY_INTERVAL) };
@@ -87,7 +116,9 @@ impl Host {
         }
         let is_admitted = match job {
             Job::Request(call) if !is_repetition && call.get_class() > WorkClass::Committed => {
-                has_delta_memory(context) && has_link_room(context, record)
+                has_delta_memory(context)
+                    && has_link_room(context, record)
+                    && !would_miss_deadline(context, call)
             }
             _ => true,
         };

@@ -10,6 +10,7 @@ mod deferred_replies;
 mod disks;
 mod failover;
 mod health;
+mod large_writes;
 mod load;
 mod membership;
 #[cfg(debug_assertions)]

@@ -261,13 +261,13 @@ impl Replication {
             quorum_size,
         );
         if committed > self.committed {
-            if let Some(batch) = self.chain.iter().rfind(|batch| Some(batch.version) == committed)
-                && batch.delta.len() <= MAX_BLIND_RETRANSMISSION_BYTES
-            {
-                context
-                    .node
-                    .commit_times
-                    .record_commit(context.now, context.now - batch.proposed_at);
+            if let Some(batch) = self.chain.iter().rfind(|batch| Some(batch.version) == committed) {
+                let (now, duration) = (context.now, context.now - batch.proposed_at);
+                if batch.delta.len() <= MAX_BLIND_RETRANSMISSION_BYTES {
+                    context.node.commit_times.record_commit(now, duration);
+                } else if batch.delta.len() > super::large_writes::MAX_SMALL_EFFECT_BYTES {
+                    context.node.scheduler.large_writes.record_commit(now, duration);
+                }
             }
             self.committed = committed;
             self.commit_waiting_since =
