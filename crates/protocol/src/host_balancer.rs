@@ -24,8 +24,6 @@ pub(crate) type MessageRate = u32;
 /// A busier cell moves only to get away from another such cell, because a hand-over leaves its
 /// successor a backlog.
 pub(crate) const MAX_HANDOVER_RATE: MessageRate = 500;
-/// Longer than a node needs to drain its backlog after a hot cell has left.
-const HOT_HANDOVER_INTERVAL: Duration = Duration::from_secs(3);
 /// Longer than the congestion that the environment reports after a single burst or pause.
 const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(1500);
 /// Below this rate, hosting is not the cause of a node's congestion, unless its CPU is slower than others.
@@ -100,7 +98,6 @@ pub(crate) struct HostBalancer {
     hot_cells: Vec<(MessageRate, CellId)>,
     /// Until then, the node counts as the host of a hot cell, and takes no other.
     hosts_hot_cell_until: Timestamp,
-    next_hot_handover_at: Timestamp,
     /// Until then, the node hosts only hot cells. A congestion starts it, and those cells extend it.
     dedicated_until: Option<Timestamp>,
     busiest_cells: BinaryHeap<Reverse<(MessageRate, CellId)>>,
@@ -152,7 +149,7 @@ impl HostBalancer {
 
         let mut remaining_rate =
             self.dedicated_until.map_or(self.handover_rate, |_| MessageRate::MAX);
-        let mut cells = Vec::from_iter(self.select_hot_cell(now, hot_cells));
+        let mut cells = self.select_hot_cells(now, hot_cells);
         for Reverse((rate, cell)) in std::mem::take(&mut self.busiest_cells).into_sorted_vec() {
             cells.extend((remaining_rate > 0).then_some((rate, cell)));
             remaining_rate = remaining_rate.saturating_sub(rate.max(1));
@@ -220,8 +217,6 @@ impl HostBalancer {
     }
 
     pub fn record_decline(&mut self, peer: ReplicaId, now: Timestamp) {
-        // The declined cell may have been a hot one, which another member can take.
-        self.next_hot_handover_at = now;
         self.declined_at.insert(peer, now);
     }
 
@@ -229,19 +224,17 @@ impl HostBalancer {
         self.declined_at.contains_key(&peer)
     }
 
-    /// Returns the least busy of several `hot_cells`, if they keep this node congested.
-    fn select_hot_cell(
-        &mut self,
+    /// Returns all `hot_cells` but the busiest, if they keep this node congested. No member accepts two.
+    fn select_hot_cells(
+        &self,
         now: Timestamp,
-        hot_cells: Vec<(MessageRate, CellId)>,
-    ) -> Option<(MessageRate, CellId)> {
+        mut hot_cells: Vec<(MessageRate, CellId)>,
+    ) -> Vec<(MessageRate, CellId)> {
         let is_congested =
             self.congested_since.is_some_and(|time| now - time >= MIN_CONGESTION_DURATION);
-        if hot_cells.len() < 2 || !is_congested || now < self.next_hot_handover_at {
-            return None;
-        }
-        self.next_hot_handover_at = now + HOT_HANDOVER_INTERVAL;
-        hot_cells.into_iter().min()
+        hot_cells.sort_unstable();
+        hot_cells.truncate(if is_congested { hot_cells.len().saturating_sub(1) } else { 0 });
+        hot_cells
     }
 
     fn has_spare_cpu(&self) -> bool {
@@ -318,6 +311,21 @@ mod tests {
         assert!(balancer.reserve_capacity(1, true) && !balancer.reserve_capacity(1, false));
         balancer.pass_started_at = capacity.measured_at + RECOVERY_DURATION;
         assert!(balancer.reserve_capacity(1, false));
+    }
+
+    #[test]
+    fn lasting_congestion_moves_all_hot_cells_but_the_busiest_and_no_member_takes_two() {
+        let (mut host, start_time) = (HostBalancer::default(), Timestamp::default());
+        host.record_load(start_time, true, false, 1.0);
+        let hot_cells = [(900, CellId(1)), (3000, CellId(2)), (800, CellId(3))];
+        let mut start_pass = |time| {
+            hot_cells.into_iter().for_each(|(rate, cell)| host.record_hot_cell(cell, rate));
+            host.start_pass(time, 0)
+        };
+        assert_eq!(start_pass(start_time + MIN_CONGESTION_DURATION / 2), []);
+        assert_eq!(start_pass(start_time + MIN_CONGESTION_DURATION), [hot_cells[2], hot_cells[0]]);
+        let mut member = HostBalancer::default();
+        assert!(member.reserve_capacity(800, false) && !member.reserve_capacity(900, false));
     }
 
     #[test]
