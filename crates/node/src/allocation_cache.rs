@@ -22,11 +22,14 @@ const MIN_BLOCK_BYTES: usize = 24;
 const CLASS_COUNT: usize = 128;
 /// At this size the whole cache is released, so that unused classes cannot retain memory for long.
 const MAX_CACHED_BYTES: usize = 256 << 10;
+/// The same with spare memory. It holds the blocks of the largest batch of a hot cell.
+const MAX_SPARE_CACHED_BYTES: usize = 1 << 20;
 
 struct Cache {
     /// The last freed block of each class, or null. A cached block starts with the address of the next.
     heads: [Cell<*mut u8>; CLASS_COUNT],
     byte_count: Cell<usize>,
+    max_bytes: Cell<usize>,
     is_enabled: Cell<bool>,
 }
 
@@ -36,6 +39,7 @@ thread_local! {
         Cache {
             heads: [const { Cell::new(null_mut()) }; CLASS_COUNT],
             byte_count: Cell::new(0),
+            max_bytes: Cell::new(MAX_CACHED_BYTES),
             is_enabled: Cell::new(false),
         }
     };
@@ -81,7 +85,7 @@ impl Cache {
         // SAFETY: the block of every class is aligned and long enough for an address.
         unsafe { block.cast::<*mut u8>().write(self.heads[class.0].replace(block)) };
         self.byte_count.set(self.byte_count.get() + class.get_layout().size());
-        if self.byte_count.get() > MAX_CACHED_BYTES {
+        if self.byte_count.get() > self.max_bytes.get() {
             self.release_blocks();
         }
     }
@@ -104,6 +108,12 @@ impl CachingAllocator {
     /// The calling thread should last as long as the process, because its exit leaks the cache.
     pub fn enable_cache() {
         CACHE.with(|cache| cache.is_enabled.set(true));
+    }
+
+    /// Sets the limit of the calling thread's cache. A lower one applies when it next frees a block.
+    pub(crate) fn set_spare_memory(has_spare_memory: bool) {
+        let max_bytes = if has_spare_memory { MAX_SPARE_CACHED_BYTES } else { MAX_CACHED_BYTES };
+        CACHE.with(|cache| cache.max_bytes.set(max_bytes));
     }
 
     /// Returns the calling thread's cached blocks to the system allocator.

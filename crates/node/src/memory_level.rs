@@ -17,6 +17,7 @@ const RESERVED_MARGIN_BYTES: i64 = EXECUTABLE_BYTES as i64 + 4 * MIB;
 /// An unoptimized build maps more, and the kernel would evict the rest.
 const MAX_EXECUTABLE_BYTES: u64 = 26 << 20;
 
+const SPARE_HEADROOM_BYTES: i64 = 8 * MIB;
 // Each step begins below this much headroom. Exhaustion begins at 0.
 const TRIMMING_HEADROOM_BYTES: i64 = 6 * MIB;
 const PRESSURE_HEADROOM_BYTES: i64 = 4 * MIB;
@@ -52,6 +53,10 @@ impl MemorySample {
         let limit_bytes = i64::try_from(limit_bytes.max(NODE_BYTES as u64)).unwrap_or(i64::MAX);
         let headroom_bytes = limit_bytes - margin_bytes - used_bytes as i64;
         Self { used_bytes, headroom_bytes }
+    }
+
+    pub fn has_spare_memory(&self) -> bool {
+        self.headroom_bytes >= SPARE_HEADROOM_BYTES
     }
 
     /// True if the heap must return its free pages.

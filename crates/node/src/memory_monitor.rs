@@ -126,6 +126,9 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
             }
             let is_exhausted = now < exhaustion_end_time;
             let is_under_pressure = now < pressure_end_time || used_bytes > threshold_bytes;
+            crate::CachingAllocator::set_spare_memory(
+                sample.has_spare_memory() && !is_under_pressure,
+            );
             let has_pressure_changed =
                 IS_UNDER_PRESSURE.swap(is_under_pressure, Relaxed) != is_under_pressure;
             let has_exhaustion_changed = IS_EXHAUSTED.swap(is_exhausted, Relaxed) != is_exhausted;
