@@ -15,7 +15,8 @@ fn convert_format_2_start(start: ClockInstant, swarm_time: SwarmTime) -> ClockIn
 
 impl Transaction<'_> {
     /// Moves delays off obsolete timelines, and applies a new zone or a step back to cron timers.
-    pub(super) fn adapt_timers_to_clock(&mut self) {
+    /// Returns true if a timer has a failed firing.
+    pub(super) fn adapt_timers_to_clock(&mut self) -> bool {
         let (clock, swarm_time) = (self.clock.clone(), self.time);
         let era = clock.get_calendar_era();
         let is_new_era = era > self.get_metadata(MetadataKey::CronEra);
@@ -23,10 +24,18 @@ impl Transaction<'_> {
         if is_new_era && is_calendar_current {
             self.set_metadata(MetadataKey::CronEra, era);
         }
+        let (mut has_failure, mut is_adapted) = (false, true);
         self.update_timers(|_, timer| {
             timer.map_instants(|start| convert_format_2_start(start, swarm_time));
             timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
+            has_failure |= timer.failure.is_some();
+            is_adapted &=
+                !matches!(timer.kind, TimerKind::Cron(_)) && timer.is_on_current_timeline(&clock);
         });
+        // Each further pass decodes every timer.
+        if is_adapted {
+            return has_failure;
+        }
         self.anchor_delays();
         let mut has_cron_timer = false;
         self.update_timers(|_, timer| {
@@ -42,6 +51,7 @@ impl Transaction<'_> {
         if has_cron_timer {
             self.store_calendar_epoch();
         }
+        has_failure
     }
 
     /// Keeps the delays and periods on one timeline, and in their order. An outage of unknown length sets

@@ -42,6 +42,8 @@ pub(crate) struct Firing {
     min_deployment: DeploymentNumber,
     /// Present for a retry after a later timer.
     order_check: Option<Box<OrderCheck>>,
+    /// True if any timer had a failed firing when this one started.
+    follows_failure: bool,
     /// True for a callback of a backlog. A request could lengthen that, so none runs after it.
     pub is_backlog: bool,
 }
@@ -69,7 +71,7 @@ impl Transaction<'_> {
         &mut self,
         deployment: DeploymentNumber,
     ) -> Option<(Box<Firing>, Invocation)> {
-        self.adapt_timers_to_clock();
+        let follows_failure = self.adapt_timers_to_clock();
         let (order, name) = self.find_due_timer(deployment)?;
         let name = name.to_owned();
         let (timer, call) = decode_stored_timer(self.value[Section::Timers].get(name.as_bytes())?);
@@ -89,8 +91,17 @@ impl Transaction<'_> {
         let is_backlog = timer.is_new_callback()
             && self.has_callback_backlog()
             && !is_mutation_active("requests_interrupt_backlog");
-        let firing =
-            Firing { name, timer, method, payload, order, min_deployment, order_check, is_backlog };
+        let firing = Firing {
+            name,
+            timer,
+            method,
+            payload,
+            order,
+            min_deployment,
+            order_check,
+            follows_failure,
+            is_backlog,
+        };
         Some((Box::new(firing), invocation))
     }
 
@@ -113,7 +124,9 @@ impl Transaction<'_> {
     }
 
     fn commit_firing(&mut self, firing: Firing, outcome: RunOutcome) {
-        let Firing { name, mut timer, method, payload, order, min_deployment, .. } = firing;
+        let Firing {
+            name, mut timer, method, payload, order, min_deployment, follows_failure, ..
+        } = firing;
         let call = TimerCall { method: &method, payload: &payload };
         let effects = outcome.result.as_ref();
         let footprint = effects.map(Footprint::from_effects).unwrap_or_default();
@@ -159,7 +172,9 @@ impl Transaction<'_> {
             withheld_version.inspect(|&version| self.release_withheld_values(version));
             let call = LaterCall { method, payload };
             let run = LaterRun { call, footprint, has_output };
-            self.park_earlier_failures(&timer.kind, first_attempt, &run);
+            if follows_failure {
+                self.park_earlier_failures(&timer.kind, first_attempt, &run);
+            }
             return;
         };
         // The outbox drains or stalls within seconds.

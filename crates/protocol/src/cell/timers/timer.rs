@@ -271,6 +271,14 @@ impl Timer {
         }
     }
 
+    /// True if each delay counts from a past instant of the current timeline.
+    pub(super) fn is_on_current_timeline(&mut self, clock: &ClockReading) -> bool {
+        self.list_delays_mut().map(|delay| delay.get_latest_start()).all(|start| {
+            start.compare_on_timeline(clock.get_instant()).is_some()
+                && !clock.is_ahead_of_timeline(start)
+        })
+    }
+
     fn list_delays_mut(&mut self) -> impl Iterator<Item = &mut Delay> {
         let own_delay = match &mut self.kind {
             TimerKind::Delay(delay)
