@@ -33,6 +33,8 @@ The hot cell's five replicas were not measured apart.
 
 ## What stands in the way
 
+The [sender log](sender-log.md) later removed most of this cost.
+
 **5,000/s is missed.** With fixed senders and that offered rate, the cell answered 3,833/s. Its host then used 94% of its quota, which is 49 µs per message, and 73% of its link,
 which is 238 bytes per message. So the link would be full at 5,250/s even with a free CPU.
 
@@ -50,3 +52,6 @@ A cell above 500 messages/s never moved. A host that has been congested for 1.5 
 has one declines another. With four cells of 2,800/s that hashed to one of 14 boards, b65e81f had 93% late after 20 s. With the change they were on four hosts, and 0.1% were late.
 Four cells of 2,000/s without message IDs were held on one host by b65e81f. Those runs had a handler that only counts.
 `scenarios/several-hot-cells.toml` has that rate with the heavier sensor type. Its one run answered every message, but 3.6% were late, with the median board at 85% of its quota.
+
+With the sender log, 1.1% were late, three quarters of them in the first 3 s after the warm-up: the third hand-over came 7 s after the first. The pause between them protected nothing,
+because a member accepts only one hot cell. A congested host now offers all but the busiest in each pass. SEVERAL_RESULTS

@@ -30,3 +30,24 @@ A call that finds no room is discarded after its run, as it already was without 
 
 The memory includes the [smaller types](many-types.md). The scenario's check needs 95% of the errors to be refusals, and the runs had 98.0, 95.8 and just under 95.0%.
 The cause of the remaining timeouts was not examined.
+
+## The remaining timeouts
+
+Two runs logged each admission, commit and timeout. An admitted rewrite took 1.5 s to commit, 2.9 s at the 99th percentile, and up to 3.7 s. Of 62 timeouts at an ingress, 30 were calls
+that were admitted with less time left, mostly retries. Most others waited behind such a commit of their own cell, where nothing refused them. So the earlier limit of 1 s was far too short.
+
+The simulator offers 70 rewrites/s to 7 nodes, through random ingresses and without retries. Each entry has the sums of three seeds.
+
+| Backlog; time that a call must have left | Answered; timed out, with a timeout of 2 s | With 5 s |
+| --- | --- | --- |
+| 384 KiB and the last second's effects; none (before) | 1,919; 251 | 2,139; 20 |
+| The same; 1.5 times the longest recent commit | 1,774; 100 | 2,139; 46 |
+| 192 KiB and those effects; 1.5 times | 1,796; 59 | 2,026; 34 |
+| 192 KiB and half of them; once | 1,963; 47 | 1,998; 9 |
+| **The same; 1.5 times** | 1,847; 36 | 2,009; 19 |
+| 128 KiB and a quarter; 1.5 times | 1,895; 43 | 1,965; 16 |
+
+The choice costs 6% of the goodput with long timeouts. Nearly all remaining timeouts have an ingress other than the host, and an unanswered copy. After a lost copy or refusal,
+the ingress cannot say "no effect", so it repeats the call until its deadline. Making a refusal final for all copies would need the host to remember it through a failover.
+
+LARGE_RESULTS
