@@ -85,16 +85,16 @@ impl EvictionClass {
         }
     }
 
-    fn max_count(self) -> usize {
+    pub fn max_count(self) -> usize {
         if self == Self::ShortLived { 1024 } else { 8192 }
     }
 
-    fn idle_timeout_s(self) -> u64 {
+    pub fn idle_timeout_s(self) -> u64 {
         if self == Self::Transient { 600 } else { u64::MAX }
     }
 
     /// Returns the lowest horizon that refuses every message of `entry`.
-    fn get_horizon_after(self, entry: &SenderEntry) -> u64 {
+    pub fn get_horizon_after(self, entry: &SenderEntry) -> u64 {
         match self {
             Self::ShortLived => entry.last_version,
             Self::Transient | Self::Session => entry.activity.time_s.saturating_add(1),
@@ -107,7 +107,7 @@ impl Transaction<'_> {
         self.time / 1000
     }
 
-    fn count_senders(&self, class: EvictionClass) -> usize {
+    pub(super) fn count_senders(&self, class: EvictionClass) -> usize {
         self.get_metadata(class.count_key())
     }
 
@@ -191,7 +191,8 @@ impl Transaction<'_> {
         let elapsed_s =
             self.get_time_s().saturating_sub(self.get_metadata(MetadataKey::CompactionTime));
         let may_shrink = is_large
-            || self.count_senders(EvictionClass::Transient) >= MIN_SENDERS_FOR_IDLE_EVICTION;
+            || (self.count_senders(EvictionClass::Transient) >= MIN_SENDERS_FOR_IDLE_EVICTION
+                && !self.evicts_gradually());
         (is_large && growth_bytes > COMPACTION_STEP_BYTES)
             || (may_shrink && elapsed_s >= COMPACTION_INTERVAL_S)
             || EvictionClass::ALL.iter().any(|&class| self.count_senders(class) > class.max_count())

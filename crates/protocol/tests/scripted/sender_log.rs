@@ -316,6 +316,35 @@ fn replies_outlast_an_outage_and_the_log_ends_when_the_cell_is_quiet() {
     model.check_retries(0..model.messages.len(), 0);
 }
 
+/// Each second, 40 of 400 publishers are replaced, until more than the limit of 8,192 have connected.
+#[test]
+fn departed_connections_are_evicted_without_a_large_delta_and_do_not_run_twice() {
+    let mut model = Model::new(0);
+    for second in 0..220 {
+        for batch_index in 0..16 {
+            let start_bytes = model.cluster.delivered_bytes;
+            let first = second * 40 + batch_index % 8 * 50;
+            model.send_messages((first..first + 50).map(|number| number * 4 + 3), true);
+            let delta_bytes = (model.cluster.delivered_bytes - start_bytes) / 4;
+            assert!(delta_bytes < 10 << 10, "{delta_bytes} bytes in second {second}");
+        }
+        model.advance_time(1);
+    }
+    // Without their second IDs, only the connections' entries or the horizon recognize these.
+    let requests = model.messages[..400].iter().map(|message| message.request.clone());
+    let requests = Vec::from_iter(requests.map(|request| Request { original_id: None, ..request }));
+    for result in model.execute_requests(&requests) {
+        assert_eq!(get_text(result), Err(ErrorCode::SequenceExpired), "a message ran twice");
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn gradual_eviction_without_a_horizon_is_caught() {
+    let scenario = departed_connections_are_evicted_without_a_large_delta_and_do_not_run_twice;
+    assert_caught_mutation((scenario, "sweep_without_horizon", "ran twice"));
+}
+
 #[test]
 fn restored_cell_knows_the_logged_messages_and_refuses_a_damaged_log() {
     let mut model = create_busy_model(5);
