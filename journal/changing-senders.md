@@ -54,4 +54,7 @@ Four cells of 2,000/s without message IDs were held on one host by b65e81f. Thos
 `scenarios/several-hot-cells.toml` has that rate with the heavier sensor type. Its one run answered every message, but 3.6% were late, with the median board at 85% of its quota.
 
 With the sender log, 1.1% were late, three quarters of them in the first 3 s after the warm-up: the third hand-over came 7 s after the first. The pause between them protected nothing,
-because a member accepts only one hot cell. A congested host now offers all but the busiest in each pass. SEVERAL_RESULTS
+because a member accepts only one hot cell. A congested host now offers all but the busiest in each pass. Three release runs on a quiet VM then had 0.04% late.
+
+The scenario still fails its check of relay commands: 1.6, 3.4 and 3.8% took over 250 ms. Unlike the other checks, that one includes the 5 s of warm-up, in which one host has twice its capacity.
+The late commands amount to 1 to 2.5 s of them, so that is the likely cause. Their times were not recorded, and the check is unchanged.

@@ -42,7 +42,7 @@ The ranges overlap except in the bold rows, and for 5,000 sends. A single publis
 medians differed by about 0.15 ms, less than the cells did among themselves. The cause was not found. Python limits the cases with many threads or messages.
 
 **The worst gap** on the nodes' side was that of many timers in one cell: 330 µs per firing, against 45 for a send. Each firing decoded all of its cell's timers six times.
-Three of those passes change nothing unless a timer has failed, is a cron timer or is from another timeline, and are now skipped. TIMER_RESULTS The cost is still quadratic, within the limit of 256 timers.
+Three of those passes change nothing unless a timer has failed, is a cron timer or is from another timeline, and are now skipped. In three alternating runs, 240 timers then took 39, 38 and 39 ms, against 80, 78 and 68. The cost is still quadratic, within the limit of 256 timers.
 
 ## Peers
 

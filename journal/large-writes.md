@@ -50,4 +50,4 @@ The simulator offers 70 rewrites/s to 7 nodes, through random ingresses and with
 The choice costs 6% of the goodput with long timeouts. Nearly all remaining timeouts have an ingress other than the host, and an unanswered copy. After a lost copy or refusal,
 the ingress cannot say "no effect", so it repeats the call until its deadline. Making a refusal final for all copies would need the host to remember it through a failover.
 
-LARGE_RESULTS
+In three release runs of `large-rewrites` on a quiet VM, 98.9, 99.0 and 99.1% of the errors were refusals, against 96.9 to 98.0% in three runs before on a busy one. 20.2 to 20.6 rewrites/s were answered, against 23.

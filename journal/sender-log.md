@@ -54,7 +54,21 @@ With the log alone, `hot-cell-capacity` answered every message in three runs, bu
 
 **The allocation cache** of 256 KiB overflowed in each batch, and glibc had 9% of the main thread's samples. With 1 MiB it had 2%, and the cache itself 1% more. A node now uses that size while it has 8 MiB of headroom.
 
-SITE_RESULTS
+With both, in plain release builds that ran in this order on one quiet 8-core VM, for 30 s each:
+
+| `hot-cell-capacity` | Answers/s | Late | Host's quota | Its link |
+| --- | --- | --- | --- | --- |
+| The log and the cache | 4,953 | 0.06% | 88% | 51% |
+| c4a88e2 | 4,094 | 95.6% | 80% | 93% |
+| The log and the cache | 4,953; 4,954 | 0.05; 0.04% | 83; 90% | 51% |
+
+That is 34 to 36 µs per message. The slower VMs above would probably not hold it without a profile-guided build, which was not measured. Two of those runs failed the check of the other cells' relay commands, with 3 of about 270 late.
+
+## Departed senders
+
+Earlier runs of `changing-senders` lasted a minute. One of 360 s had a burst every 60 s, which grew with the departed senders: 2.3 to 4.4% of all messages in its 10 s, and 2.5% of the hot cell's in the worst window.
+It was the compaction, which ran only to find idle connections, and decoded up to 22,000 entries. A cell with a log now examines 24 keys in each batch instead. Near the limit of 8,192 connections
+it evicts them after 120 s, so the compaction at that limit is needed only above 68 new connections a second. LONG_RESULTS
 
 ## What failed, and wrong guesses
 
