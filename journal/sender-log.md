@@ -68,7 +68,8 @@ That is 34 to 36 µs per message. The slower VMs above would probably not hold i
 
 Earlier runs of `changing-senders` lasted a minute. One of 360 s had a burst every 60 s, which grew with the departed senders: 2.3 to 4.4% of all messages in its 10 s, and 2.5% of the hot cell's in the worst window.
 It was the compaction, which ran only to find idle connections, and decoded up to 22,000 entries. A cell with a log now examines 24 keys in each batch instead. Near the limit of 8,192 connections
-it evicts them after 120 s, so the compaction at that limit is needed only above 68 new connections a second. LONG_RESULTS
+it evicts them after 120 s, so the compaction at that limit is needed only above 68 new connections a second. The same run on the same VM then held every window, with 0.72% late in the worst (`quick` profile).
+Both runs had about 160 errors in 720,000 messages. A shorter run had such errors only as `overloaded`, which a device counts when it cannot write for 1 s; these were not examined.
 
 ## What failed, and wrong guesses
 
