@@ -32,8 +32,8 @@ pub const BYTES_PER_REPLICA: usize = 100;
 /// Up to this many replicas are never packed. One takes 0.5 KB, or 1.4 KB as a host.
 pub const AWAKE_REPLICA_COUNT: usize = 2048;
 /// The replicas and tombstones that fit into [`NODE_BYTES`]. Those that exceed [`REPLICA_TABLE_BYTES`]
-/// take their memory from the value cache.
-pub const MAX_REPLICA_COUNT: u64 = 110_000;
+/// take their memory from the value cache. 100,000 with timers count as up to this many.
+pub const MAX_REPLICA_COUNT: u64 = 145_000;
 /// A larger cache leaves room for fewer, but not for fewer than a board of the largest swarm has.
 pub const MIN_REPLICA_COUNT: u64 = 13_000;
 /// The part of [`REPLICA_TABLE_BYTES`] for awake replicas.

@@ -15,6 +15,8 @@ use crate::replica::Replica;
 
 /// This multiple of the usual number of awake replicas may stay awake for their cached values.
 const MAX_AWAKE_FACTOR: usize = 2;
+/// The same for replicas with pending work at a start. It covers a board of the largest swarm.
+const RESTORED_PENDING_FACTOR: usize = 6;
 /// An awake host takes as much memory as this many packed replicas.
 const AWAKE_REPLICA_WEIGHT: usize = 12;
 /// The same for what a packed host keeps of its timers.
@@ -46,10 +48,10 @@ impl ReplicaTable {
         &mut self.packed
     }
 
-    /// A record with timers or sends stays awake, so that its campaign starts at once.
+    /// More records with timers or sends stay awake than idle ones, so that their campaigns start at once.
     pub(super) fn restore_record(&mut self, header: RecordHeader, awake_count: usize) {
-        let is_packed =
-            header.is_dormant() || (header.status.is_idle() && self.entries.len() >= awake_count);
+        let factor = if header.status.is_idle() { 1 } else { RESTORED_PENDING_FACTOR };
+        let is_packed = header.is_dormant() || self.entries.len() >= factor * awake_count;
         match Replica::pack_restored_header(&header).filter(|_| is_packed) {
             Some(packed) => self.packed.insert_replica(&header.name, &packed),
             None => self.insert_replica(header.name.id(), Replica::new(Record::new(header), true)),

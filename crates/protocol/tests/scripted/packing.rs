@@ -211,6 +211,20 @@ fn restarted_follower_packs_more_cells_with_timers_than_it_can_check_in_one_inte
 }
 
 #[test]
+fn start_packs_cells_with_timers_and_still_fires_them() {
+    const CELL_COUNT: u64 = 1500;
+    let mut cluster = create_packing_cluster();
+    create_cells_with_call(&mut cluster, CELL_COUNT as usize, "set_timer", &encode_timer(60_000));
+    for index in 0..5 {
+        cluster.restart_node(index);
+        let statistics = cluster.nodes[index].protocol.get_statistics();
+        assert!(statistics.packed_replica_count >= CELL_COUNT, "{statistics:?}");
+    }
+    cluster.run_for(65_000);
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.timer_firings_total), CELL_COUNT);
+}
+
+#[test]
 fn busy_cell_wakes_its_followers() {
     let mut cluster = create_packed_cell();
     for _ in 0..250 {
