@@ -18,7 +18,56 @@ From `/proc/PID/pagemap` of a board in target C. `.text` has 29.2 MiB.
 With a breakpoint at every function, the nodes and script processes of a site executed 9,737 of 44,912 functions, with 8.3 MiB. The kernel maps 64 KiB around each fault,
 and nearly every block of a crate that the node uses has one of them. The command line's own crate has 6.8 MiB, and holds the node's futures between those of all commands.
 
-## Questions for several machines
+## How the testbed charges it
 
-Written before the runs. The clock's writes need over 32 boards, and the shared machine is too busy for a comparison of CPU time.
-What do A and C write now, does a message cost the same, and is B's burst of folds gone?
+It lowers a board's limit by the node's `RssFile`. That is unchanged, and errs in both directions:
+
+- A real kernel evicts mapped pages that are not in use, so a real board was never as near to a kill as the testbed's. The node's monitor counts the same `RssFile`,
+  however, so the memory pressure was real on any board until the kernel had evicted them.
+- Code that only a script process runs is not charged: QuickJS and the TypeScript parser, about 1.7 MiB in the new order.
+- A real kernel reads 128 KiB around a fault of a cold page, and some file systems cache a file in larger blocks. The order helps there too, but that was not measured.
+
+## Options
+
+One run each of `target-c.toml` on 12 boards for 60 s, with plain release builds of c4a88e2.
+
+| Option | Mapped, MiB | Peak resident, MiB | Verdict |
+| --- | --- | --- | --- |
+| Before | 25.5 | 49.6 | |
+| Unmap the read-only pages once, after the start | 21.7 | 46.2 | Chosen. It frees nothing that a kernel could not have evicted, but the monitor now gives that room to the heap. |
+| **Also link the executed functions together** | **14.7** | **39.3** | Chosen |
+
+These were computed from the link map, or not tried:
+
+| Option | Verdict |
+| --- | --- |
+| lld's `--symbol-ordering-file` | The symbols' hashes depend on the target, the compiler and the features, and ARM builds use GNU ld. |
+| A linker script with names without hashes | Each name matches all instances of a generic function: 18.3 MiB for 9.1 executed ones. |
+| **The same, with the crate that instantiated each** | 13.5 MiB, of which a site maps 10.7. Chosen. |
+| v0 symbols, which name the type arguments | More exact, but it needs `RUSTFLAGS`, which every user and script can replace. |
+| Optimizing `control`, `api` and `server` for size | An estimated 1 MiB more. The direct path runs in `server`. Not built. |
+| Packed relocations | They need glibc 2.36, and the unmapping frees the same. |
+
+A pattern with a wildcard before the name made a link take 17 s with 1,600 names. With fixed prefixes, 5,000 take 5 to 7 s with either linker.
+
+A crate of which three quarters are executed, such as `protocol`, is placed whole. Any other function that the list lacks stays with its crate, and costs 64 KiB if it runs.
+The first workload is a site on the device path, so that its functions are not spread among those of backups and queries.
+
+**The list ages faster than we guessed.** Some twenty commits later, 176 executed functions were missing from it, mostly because the compiler had inlined differently, and a node mapped 17.1 MiB instead of 14.5.
+It cannot be worse than no list, with which that build mapped 21.9. So renew it before a release.
+
+## CPU time
+
+The question for a borrowed machine, because the shared one was too busy: does the order cost CPU time? `target-b.toml` on 9 boards for 35 s, with the same objects linked both ways, and both sites side by side on one VM. µs per message:
+
+| | First VM | Second VM |
+| --- | --- | --- |
+| The linker's order | 141.4; 146.0; 142.5 | 186.2; 197.4; 194.1 |
+| The list | 142.8; 145.7; 141.9 | 186.8; 197.3; 187.8 |
+
+It does not. Runs in turn had been useless for this: the first four pairs showed a loss of 2 to 6%, and the next two +15 and -11%.
+
+## What remains
+
+- A profile-guided build uses the same list, after the functions that its profile marks as hot. Its resident size was not measured.
+- The command line's crate and `server` have 3.4 of the 13.5 MiB, most of it instances of generic functions that share a name with an executed one.

@@ -70,3 +70,29 @@ In 0.4.0 the default became 7 GB; see batched-wake-ups.md.
 The timer benchmark first read `write_bytes` in `/proc/PID/io`, and reported 220 to 250 MB/s per node. Over the same 5 s, that counter rose by 1,304 MB for one node,
 its `wchar` and `cellswarm_disk_written_bytes_total` by 37 MB each, and the device's counter by 213 MB for all processes together.
 The kernel probably charges a whole large folio for each small overwrite. The benchmark now reads `wchar`.
+
+## Bytes that buy no latency
+
+The goals are 8, 16 and 35 GB a day for the usual load and targets C and A. They were at 10.3, 20.2 and 35.5.
+The question for several machines was what C and A write without [the clock's writes](bursts.md#the-clock-wrote-ten-times-a-second), which need over 32 boards.
+
+**A commit that waited for a full page always wrote two,** because records arrive in batches. A model of the log alone, with batches every 6 to 10 ms, gave the 41 commits a second of A. GB a day, and the mean wait for a sync:
+
+| A commit starts at | Usual load | C | A | 4,000 records/s |
+| --- | --- | --- | --- | --- |
+| 4,096 bytes | 8.1; 33 ms | 9.0; 32 ms | 16.7; 25 ms | 29.7; 20 ms |
+| 3,072 | The same | The same | 15.6; 23 ms | 26.8; 19 ms |
+| **2,560** | The same | The same | 15.5; 22 ms | 25.8; 18 ms |
+
+Both changes together, in plain release builds on three VMs for 400 s without a power loss, one run each:
+
+| | Before | After |
+| --- | --- | --- |
+| C on 45 boards with new disks, from 80 s | 13.5 | 12.4 |
+| A on 42 boards, aged for 900 s | 35.5 on 96 boards, with a strip loss | 32.1 |
+
+On 300 boards the clock's writes had been about 6 of C's 20.2 GB, by its syncs outside the store. That size was not run again, and C's folds had hardly begun at 400 s.
+
+**The usual load stays at 10.5** (24 boards, 420 s, before these changes, which do not affect that size). The padding budget is 7 of it, and the records about 1. The rest is the manifest every second (0.7),
+the evidence (0.35), and checkpoints with their manifests. Without the first two, which bound what a rollback or a damaged page can hide, it would still be 9.4.
+So only a budget of 4.5 reaches 8, and that makes messages wait. Lateness wins, and the goal is missed.

@@ -51,9 +51,29 @@ The table was never the problem by itself. In a heap profile of the first build 
 its index 2.5, awake replicas 4.9 and the route cache 2. The heap was 13 MB larger than its contents. We blamed the reallocation of buckets of 10 KB. With
 smaller ones, memory grew by 200 bytes per created replica instead of 270, which was not enough.
 
+## 100,000 replicas, again, and with timers
+
+With the [smaller executable](executable-layout.md), in plain release builds, one run each. The first rows are `many-replicas.toml` as above, for 100 s. Every write was verified and every window held.
+
+| Replicas per board | Peak MiB, of which the executable | Worst failover of a fifth of them, each with a request |
+| --- | --- | --- |
+| 100,000 | 50.1; 15.0 | 18 s |
+| 100,000, with an outdated order of functions | 56.5; 16.8 | 16 s |
+| 145,000, the same | 60.4; 16.7 | 16 s |
+
+`tests/benchmarks/idle_timers.py 100000` gives each cell a daily timer. Its nodes have no limits, and the figures omit their script processes. It showed two failures:
+
+- **A restart took 95 MiB,** and 84 of heap two minutes later, because every record with pending work stayed awake. On a board that is a kill at each start. Beyond 12,288, those are now packed too, and a restart peaks at 48 MiB.
+- **They counted as 140,000,** with the hosts' queues, against a limit of 110,000. The limit is now 145,000, which peaks where 100,000 did before.
+
+Idle, a node has 43 MiB and takes 2 to 3% of a core for the followers' checks of their hosts. After the loss of a node, the others peak at 58 MiB.
+Short timers beside those were at most 4 ms late, 40 s after the loss and 100 s after the restart; before the fix, 21 s.
+
 ## What remains
 
 - Taking over 20,000 cells took 21 s, with a request waiting for each.
 - With 100,000 replicas the cache is mostly given up, so nearly every message loads its value: 3 device reads.
-- A host with a timer is never packed, so a board holds about 13,000 of those.
+- A takeover of 20,000 cells adds up to 15 MiB for some seconds, probably in the voters that it wakes. Elections that no request waits for could pause while memory is exhausted.
+- A fast creation of cells with timers got `node_full` at 33,000, probably because the new replicas were still awake. At 600 a second it did not.
+- No board with limits ran with the timers, and no whole site of them was restarted.
 - `status` and a new pattern subscription decode every packed replica in one turn of the event loop. Neither was timed.

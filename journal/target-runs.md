@@ -354,3 +354,5 @@ The code had grown from 34.4 to 43.4 MB since b65e81f. Half of that was the allo
 | Called | 39.1 | 25.1 to 25.3 | 189, 157, 184, 176, 193, 190, 196 |
 
 It is now called. The third run of that build failed a check, which was not read. A and C were not run again.
+
+[What grew](bursts.md#a-hot-cells-deltas-were-collected-in-memory) was found later, and the executable now [takes less](executable-layout.md).
