@@ -69,5 +69,6 @@ It does not. Runs in turn had been useless for this: the first four pairs showed
 
 ## What remains
 
+- An `armhf` build links with 12.5 of its 28.3 MiB of code in the list, and served a checked load under qemu. Its resident size was not measured.
 - A profile-guided build uses the same list, after the functions that its profile marks as hot. Its resident size was not measured.
 - The command line's crate and `server` have 3.4 of the 13.5 MiB, most of it instances of generic functions that share a name with an executed one.
