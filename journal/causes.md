@@ -41,3 +41,31 @@ untracked send, and the protocol needs no knowledge of which types track. A prep
 
 The engine checks them, with the deployment that runs, and the ingress also refuses calls, so that they create no cell.
 The error is `unknown_method`, not `forbidden`: no token helps, and MQTT already confirms that error against a fresh catalog before it drops a publish.
+
+## Measured
+
+The cost for types that use none of causes, [history](history.md) and [deferred replies](deferred-replies.md): main against main with the three commits reverted.
+`quick` builds, five nodes on tmpfs, `bench --cells 200 --rate 1000`, alternating. Each figure is the CPU time in ms of all nodes and script
+processes in 4 s, on cores shared with compilers. The machine has no instruction counters.
+
+| Path | Without | With |
+| --- | --- | --- |
+| Binary protocol, Wasm | 2,697, 2,929, 2,358 | 2,520, 2,631, 2,406 |
+| MQTT, TypeScript | 3,248, 3,366, 3,177 | 3,433, 3,296, 2,904 |
+
+No difference shows, but this method would not show one below about 10%. The three features add 456 KB (1.2%) to the code of that build.
+
+Median latency in ms of one call at a time (`tests/benchmarks/cell_features.py`, the same build, five nodes on one virtual disk, six reserved cores, one run):
+
+| Call | HTTP (Python) | MQTT | Command |
+| --- | --- | --- | --- |
+| An untracked write | 1.5 | 1.5 | 13 |
+| A tracked one | 1.2 | 1.5 | 18 |
+| The same two with 100 KB | 2.1, 2.8 | Above its limit | 12, 16 |
+| One sample; 256 samples | 1.5; 1.9 | 1.5; 2.0 | 16; 13 |
+| A deferred reply through another cell | 3.2 | 3.2 | 15 |
+| The same with a payload of 100 KB and a reply of 8 KB | 5.7 | Above its limit | 15 |
+| Reading 1, 361 and 721 intervals of a series | 0.7, 3.7, 5.7 | | 7, 9, 10 |
+
+The script now uses 60 KB, which MQTT accepts. On loaded cores, the three large calls then took 3.5, 2.6 and 3.6 ms over MQTT, and the small
+deferred one 3.6 ms over HTTP.

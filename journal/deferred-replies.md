@@ -28,9 +28,9 @@ thing for a client to see if it ever passes an ingress.
 
 ## Wrong guesses
 
-- I took "this copy was proposed" from the reply to tell a first attempt from a retry. The first seed of the simulator gave two
-  clients a reply without `Cell-Duplicate`, and so did others. The flag says nothing about which attempt ran; for one, a copy keeps it
-  when its host is deposed. The answer now says it.
+- I took "this copy was proposed" from the reply to tell a first attempt from a retry. In the simulator's first seed, two attempts
+  got a reply without `Cell-Duplicate`. A copy keeps that flag when its host is deposed, and a pushed outcome can arrive without a
+  pending answer before it. The answer and the push now each say which attempt they are for.
 - Marking the pending answer as a duplicate would have been simpler. But the output gate repeats a stored answer without a majority,
   so a deposed host could have said "pending" until the deadline.
 
@@ -38,3 +38,4 @@ thing for a client to see if it ever passes an ingress.
 
 Seeds from 2^40 on defer half of their writes to a timer, and the history checker sees ordinary calls. It catches the mutations
 `deferral_settles_no_id` and `deferred_reply_before_commit`.
+The first 3,600 such seeds passed, with 198,000 acknowledged writes. [Causes](causes.md#measured) has the timings.
