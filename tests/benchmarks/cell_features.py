@@ -1,4 +1,4 @@
-"""Times samples, causes and deferred replies through each interface, on a `dev` cluster of five nodes.
+"""Times samples, causes and deferred replies on a `dev` cluster of five nodes.
 
 Usage: CELLSWARM_BINARY=BINARY PYTHONPATH=tests:tests/mqtt python tests/benchmarks/cell_features.py
 It needs the Python client and paho.
