@@ -34,6 +34,9 @@ today's.
 - [Fallbacks](fallbacks.md): current values that expire into a safe state.
 - [Deleted cells](deleted-cells.md): keeping versions and deduplication in little memory.
 - [Queries](queries.md): one key of many cells, confirmed by their majorities.
+- [History](history.md): three tiers of samples in a cell's value, and steps of time.
+- [Causes](causes.md): which calls pay for a cause ID.
+- [Deferred replies](deferred-replies.md): who waits for a reply that a later run gives.
 - [Errors](errors.md): finding the failing cells among 50,000.
 
 ## Clients and devices
@@ -45,6 +48,7 @@ today's.
 - [Delivery cursors](delivery-cursors.md): one cursor per device, in the cell that emits its commands.
 - [Interface differences](interface-differences.md): text payloads, expired events in a replay, and the Mosquitto bridge.
 - [MQTT publishers](mqtt-publishers.md): resends, wills and takeovers.
+- [The order of PUBACKs](acknowledgement-order.md): when one may pass a slow publish.
 - [Floating addresses](floating-addresses.md): one broker address that survives its board.
 - [TLS](tls.md): certificates without an outside authority.
 - [Tokens](tokens.md): one token per device.
@@ -54,6 +58,7 @@ today's.
 - [Catalog](catalog.md): distributing types, tokens and code.
 - [Backup](backup.md): a consistent copy of a live swarm.
 - [Undo and state versions](undo-and-state-versions.md): putting one cell back, and migrating it once on every site.
+- [Canaries](canaries.md): which cells run one, its rollback, and the deletion of modules.
 - [Upgrades](upgrades.md): the last full restart, and the cluster version.
 - [Reboot](reboot.md): restarting a site without an outage.
 - [Status](status.md): counting cells without a quorum.
@@ -66,6 +71,8 @@ today's.
 - [Packed replicas](packed-replicas.md): idle replicas in tens of bytes.
 - [Flash wear](flash-wear.md): written bytes against latency.
 - [Checkpoint pacing](checkpoint-pacing.md): snapshots that do not delay messages.
+- [Bursts](bursts.md): the clock's writes, partitions that folded at once, and the memory of a fold.
+- [The executable in memory](executable-layout.md): the order of its functions.
 - [Transport](transport.md): Noise over UDP, with admission at the receiver.
 - [Wire bytes](wire-bytes.md): from 492 to 303 bytes per message.
 - [Relay](relay.md): halving a host's traffic for large deltas.
@@ -95,6 +102,7 @@ today's.
 - [Run cost](run-cost.md): where the time of a TypeScript run goes.
 - [Hot cell capacity](hot-cell-capacity.md): clearing an outage's backlog with cold caches.
 - [Changing senders](changing-senders.md): a hot cell whose devices are replaced, and several hot cells on one host.
+- [Sender log](sender-log.md): one log for the messages of a hot cell.
 - [Large writes](large-writes.md): overload by small calls with large changes.
 - [Load shedding](load-shedding.md): refusing calls on arrival, and goodput at 10 times the capacity.
 - [Large heals](large-heals.md): the work that grew with the swarm after a partition or blackout.
@@ -107,6 +115,9 @@ today's.
 - [Wake-ups and copies](wake-ups-and-copies.md): what a board sends, the length of its pause, and early copies of requests.
 - [The company](company.md): why 2,000 cells per board collapsed after a strip loss or a reboot.
 - [A bad hour](bad-hour.md): why messages are late beside degraded boards and after outages.
+- [Heals and blackouts](heals-and-blackouts.md): what the last cells waited for.
+- [Late messages](late-messages.md): why messages of target B are late.
+- [Interface timings](interface-timings.md): every interface against 0.5.0, and the peers.
 - [Release timings](release-timings.md): 0.4.0 against 0.3.0 and the baseline.
 - [Large runs](large-runs.md): 0.4.0 on 300 and 1,000 boards.
 - [Peer comparison](peer-comparison.md): the method of comparing with etcd and NATS.
