@@ -4,7 +4,10 @@
 //! While its congestion lasts, the node invites other members to host its busiest cells. It
 //! remembers the message rate at which the congestion ended, and accepts an invitation only while
 //! it stays well below that rate. If its CPU was the limit, that rate rises again while it has spare
-//! CPU. Only such a node takes cells that are not its own. See journal/host-balancing.md.
+//! CPU. Only such a node takes cells that are not its own.
+//!
+//! A cell leaves only once its messages during the congestion have cost as much as its move will. So
+//! moves never add more work than the congestion has already had. See journal/host-balancing.md.
 //!
 //! # Invariant
 //!
@@ -15,6 +18,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellId, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -24,6 +28,8 @@ pub(crate) type MessageRate = u32;
 /// A busier cell moves only to get away from another such cell, because a hand-over leaves its
 /// successor a backlog.
 pub(crate) const MAX_HANDOVER_RATE: MessageRate = 500;
+/// An election and a load of the value, and both again for the return, in messages of equal CPU time.
+const MOVE_COST: u8 = 10;
 /// Longer than the congestion that the environment reports after a single burst or pause.
 const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(1500);
 /// Below this rate, hosting is not the cause of a node's congestion, unless its CPU is slower than others.
@@ -84,6 +90,8 @@ pub(crate) struct HostBalancer {
     /// The register messages of this pass, which include the traffic as a follower.
     register_message_count: u64,
     congested_since: Option<Timestamp>,
+    /// The last time at which `congested_since` was set.
+    congested_at: Option<Timestamp>,
     /// True if the node has been slower than its peers during this congestion.
     is_slower: bool,
     /// True if the node has had no spare CPU at some time during this congestion.
@@ -121,6 +129,8 @@ impl HostBalancer {
         self.is_slower = is_slower || (self.is_slower && is_congested);
         self.congested_since =
             (is_congested || is_slower).then(|| self.congested_since.unwrap_or(now));
+        self.congested_at = self.congested_since.map(|_| now).or(self.congested_at);
+        self.congested_at.take_if(|time| now - *time >= RECOVERY_DURATION);
         self.utilization = utilization;
         self.is_cpu_bound =
             self.congested_since.is_some() && (self.is_cpu_bound || !self.has_spare_cpu());
@@ -166,9 +176,21 @@ impl HostBalancer {
         self.hot_cells.push((rate, cell));
     }
 
-    /// Notes a hosted cell that another member could take.
-    pub fn record_movable_cell(&mut self, cell: CellId, rate: MessageRate) {
-        if self.congested_since.is_some() || self.dedicated_until.is_some() {
+    /// Adds a cell's `message_count` of the last pass to its `congested_count`, if the node is congested.
+    /// That count outlasts a gap in the congestion.
+    pub fn count_congested_messages(&self, congested_count: u8, message_count: u64) -> u8 {
+        match (self.congested_since, self.congested_at) {
+            (Some(_), _) => congested_count.saturating_add(message_count.min(255) as u8),
+            (None, Some(_)) => congested_count,
+            (None, None) => 0,
+        }
+    }
+
+    /// Notes a hosted cell that another member could take. `congested_count` is the result of
+    /// [`Self::count_congested_messages`].
+    pub fn record_movable_cell(&mut self, cell: CellId, rate: MessageRate, congested_count: u8) {
+        let repays_move = congested_count >= MOVE_COST || is_mutation_active("ignore_move_cost");
+        if (self.congested_since.is_some() && repays_move) || self.dedicated_until.is_some() {
             self.busiest_cells.push(Reverse((rate, cell)));
             if self.busiest_cells.len() > MAX_HANDOVERS_PER_PASS {
                 self.busiest_cells.pop();

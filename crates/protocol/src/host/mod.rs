@@ -88,6 +88,8 @@ struct Handover {
 pub(crate) struct Host {
     pub replication: Replication,
     pub message_count: u64,
+    /// The messages that this host has handled during the node's present congestion.
+    pub congested_message_count: u8,
     /// Present until the first commit.
     pub activation: Option<Box<Activation>>,
     is_engine_unusable: bool,
@@ -144,6 +146,7 @@ impl Host {
         Self {
             replication: Replication::new(record, ballot, adopted),
             message_count: 0,
+            congested_message_count: 0,
             activation: None,
             is_engine_unusable: false,
             gate: OutputGate::new(record.config().members.len()),

@@ -175,7 +175,10 @@ impl Replica {
                 if message_count > 0 {
                     self.maintenance.last_used_at = context.now;
                 }
-                let rate = context.node.balancer.compute_rate(message_count);
+                let balancer = &context.node.balancer;
+                let rate = balancer.compute_rate(message_count);
+                host.congested_message_count =
+                    balancer.count_congested_messages(host.congested_message_count, message_count);
                 if self.maintenance.is_moving(context.now) {
                     // The answers arrive before `start_repair` needs them.
                     let RecordHeader { name, config, .. } = self.record.header();
@@ -190,7 +193,8 @@ impl Replica {
                     && self.queue.len() <= MAX_HANDOVER_QUEUE_LENGTH;
                 // The hand-over of an unused cell would only add to the node's work.
                 if is_movable && message_count > 0 {
-                    context.node.balancer.record_movable_cell(self.record.cell, rate);
+                    let (cell, congested_count) = (self.record.cell, host.congested_message_count);
+                    context.node.balancer.record_movable_cell(cell, rate, congested_count);
                 } else if rate > MAX_HANDOVER_RATE {
                     context.node.balancer.record_hot_cell(self.record.cell, rate);
                 }
