@@ -23,6 +23,7 @@ use crate::background_budget::BackgroundBudget;
 use crate::batching::Batching;
 use crate::delivery::DeliveryRegistry;
 use crate::engine_health::EngineHealth;
+use crate::failure_reports::FailureReports;
 use crate::health::{CommitTimes, LatePeers};
 use crate::host_balancer::HostBalancer;
 use crate::ingress::Submission;
@@ -91,6 +92,7 @@ pub(crate) enum RunOwner {
 #[derive(Default)]
 pub(crate) struct NodeState {
     pub peers: PeerMonitor,
+    pub failure_reports: FailureReports,
     pub background_budget: BackgroundBudget,
     pub balancer: HostBalancer,
     pub commit_times: CommitTimes,

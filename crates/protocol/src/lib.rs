@@ -15,6 +15,7 @@ mod context;
 mod delivery;
 mod engine_health;
 mod environment;
+mod failure_reports;
 mod health;
 mod host;
 mod host_balancer;

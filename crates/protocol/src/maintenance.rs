@@ -86,6 +86,7 @@ impl Maintenance {
                 balance_hosts(context, replicas);
             }
             self.probe_silent_peers(context);
+            context.node.failure_reports.remove_expired(context.now);
             // Visits and repairs take turns at the background budget.
             self.is_repair_turn = !self.is_repair_turn;
             if self.is_repair_turn {
@@ -100,6 +101,9 @@ impl Maintenance {
             if !self.is_repair_turn {
                 self.start_repairs(context, replicas);
             }
+        }
+        if let Some(host) = context.node.failure_reports.take_host_to_preload() {
+            replicas.preload_values(context, host);
         }
         self.takeovers.start_campaigns(context, replicas);
         self.next_tick_at

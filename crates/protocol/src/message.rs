@@ -63,6 +63,14 @@ pub enum Message {
         cell: CellId,
         indexes: std::ops::Range<u64>,
     },
+    /// Asks for a `FailureReport`, for all cells of `host` that the sender may take over.
+    QueryFailure {
+        host: ReplicaId,
+    },
+    /// `host` does not answer the sender's pings.
+    FailureReport {
+        host: ReplicaId,
+    },
 }
 
 /// A message about one epoch of one cell.
@@ -307,7 +315,9 @@ impl Message {
                 _ => Priority::Control,
             },
             Self::Ping { .. } | Self::Pong { .. } => Priority::Probe,
-            Self::Votes { .. } => Priority::Control,
+            Self::Votes { .. } | Self::QueryFailure { .. } | Self::FailureReport { .. } => {
+                Priority::Control
+            }
             Self::Subscription(message) => message.get_priority(),
             Self::Batch(batch) if !batch.is_write => Priority::Control,
             _ => Priority::Live,

@@ -446,6 +446,10 @@ impl Components {
                 context.node.peers.record_pong(from, can_vote, sent_at, context.now);
                 context.node.peers.record_capacity(from, is_full);
             }
+            Message::QueryFailure { host } => context.answer_failure_query(from, host),
+            Message::FailureReport { host } => {
+                context.node.failure_reports.record_report(context.now, host, from)
+            }
             Message::Locate { cell } => {
                 if let Some(config) = replicas.get_config(cell) {
                     context.send(from, Message::Location { cell, config: config.into_owned() });

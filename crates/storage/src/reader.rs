@@ -78,6 +78,10 @@ impl Chain {
         self
     }
 
+    pub fn get_base(&self) -> Option<Extent> {
+        self.stored.as_ref().map(|stored| stored.base.1)
+    }
+
     /// Returns the partition whose chunks the load reads.
     pub fn get_partition(&self) -> Option<PartitionId> {
         self.stored
@@ -160,17 +164,23 @@ impl Reader {
     /// A request for each base would cost more CPU than the rest of its load.
     fn read_bases_ahead(&mut self, shared: &Shared, stored: &StoredParts) {
         let ((file, extent), block_bytes) = (&stored.base, shared.options.step_bytes as u32 / 2);
-        let offset = extent.offset - extent.offset % block_bytes;
-        if file.descriptor.kind == FileKind::Fold
-            && let Some(cached) = self.partitions.get_mut(&stored.partition)
-            && cached.load_count >= MIN_READAHEAD_LOAD_COUNT
-            && cached.read_blocks.insert((extent.file, offset))
+        let Some(cached) = self.partitions.get_mut(&stored.partition).filter(|cached| {
+            file.descriptor.kind == FileKind::Fold && cached.load_count >= MIN_READAHEAD_LOAD_COUNT
+        }) else {
+            return;
+        };
+        let end_offset = extent.offset + extent.length;
+        for offset in (extent.offset / block_bytes * block_bytes..end_offset)
+            .step_by(block_bytes as usize)
+            .take(2)
         {
-            // The read of the base reports any error that concerns it.
-            let length = block_bytes.min(file.descriptor.footer_offset - offset);
-            if file.read_bytes(offset, length).is_ok() {
-                shared.directory.lock_statistics().readahead_bytes += u64::from(length);
+            if cached.read_blocks.insert((extent.file, offset)) {
+                // The read of the base reports any error that concerns it.
+                _ = file
+                    .read_bytes(offset, block_bytes.min(file.descriptor.footer_offset - offset));
             }
+            let hit_bytes = end_offset.min(offset + block_bytes) - extent.offset.max(offset);
+            shared.directory.lock_statistics().readahead_hit_bytes += u64::from(hit_bytes);
         }
     }
 
@@ -208,13 +218,14 @@ impl Reader {
     }
 
     /// Evicts the least recently used partitions except `id`. Returns true once `byte_count` more fit.
+    /// A shortage of memory does not limit that one partition, or each of its loads would read chunks again.
     fn make_room(&mut self, shared: &Shared, id: PartitionId, byte_count: u64) -> bool {
         let cache_bytes = shared.reduce_memory_limit(shared.options.get_chunk_cache_bytes());
         while self.cached_bytes + byte_count > cache_bytes {
             let others = self.partitions.iter_mut();
             let others = others.filter(|(other, cached)| **other != id && cached.byte_count > 0);
             let Some((_, oldest)) = others.min_by_key(|(_, cached)| cached.last_use) else {
-                return false;
+                return self.cached_bytes + byte_count <= shared.options.get_chunk_cache_bytes();
             };
             oldest.chunks.clear();
             self.cached_bytes -= std::mem::take(&mut oldest.byte_count);

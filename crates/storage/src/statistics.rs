@@ -22,8 +22,8 @@ pub struct StorageStatistics {
     /// Reads of any file, whether or not the page cache answers them.
     pub read_count: u64,
     pub read_bytes: u64,
-    /// The part of `read_bytes` that only filled the page cache for later loads.
-    pub readahead_bytes: u64,
+    /// The part of `read_bytes` that an earlier read has brought into the page cache for a takeover.
+    pub readahead_hit_bytes: u64,
     pub scrubbed_bytes: u64,
     pub failure_count: u64,
     /// How often a delta from an intact entry failed to apply, or failed its value checksum.

@@ -213,7 +213,7 @@ impl Host {
     ) -> bool {
         let class = match queue.front() {
             // A failover ends only with the new host's first answer.
-            Some(_) if self.message_count == 0 => WorkClass::Recovery,
+            Some(_) if self.is_elected && self.message_count == 0 => WorkClass::Recovery,
             // A timer must not wait until each value of a failed host has been examined.
             _ if self.is_timer_due(context, record) => WorkClass::Recovery,
             delivery => delivery.map_or(WorkClass::Committed, Delivery::get_class),

@@ -92,6 +92,8 @@ pub(crate) struct Host {
     pub congested_message_count: u8,
     /// Present until the first commit.
     pub activation: Option<Box<Activation>>,
+    /// False for a host that has been packed since its election.
+    pub is_elected: bool,
     is_engine_unusable: bool,
     gate: OutputGate,
     reorder_buffer: ReorderBuffer,
@@ -148,6 +150,7 @@ impl Host {
             message_count: 0,
             congested_message_count: 0,
             activation: None,
+            is_elected: false,
             is_engine_unusable: false,
             gate: OutputGate::new(record.config().members.len()),
             reorder_buffer: ReorderBuffer::default(),

@@ -11,7 +11,7 @@ mod paging;
 use bytes::Bytes;
 use cellswarm_types::{
     Ballot, CellId, Config, Epoch, KeyRange, LastValidValue, LoadedValue, LogPosition, LogRecord,
-    RecordHeader, RecordUpdate, ReplicaId, UnverifiedValue, Value, ValueId, ValueStatus,
+    RecordHeader, RecordUpdate, ReplicaId, UnverifiedValue, Value, ValueId, ValueStatus, WorkClass,
 };
 use paging::ResidentValue;
 
@@ -180,6 +180,14 @@ impl Record {
             ValueSlot::Resident(resident) => Some((&self.header, &mut resident.value)),
             _ => None,
         }
+    }
+
+    /// Returns true if it has started to load the value, for a node that is about to host the cell.
+    pub fn start_takeover_load(&mut self, context: &mut Context) -> bool {
+        let loads = &mut context.node.scheduler.value_loads;
+        self.is_on_disk()
+            && loads.try_start_load(context.now, self.cell, WorkClass::Recovery)
+            && self.load_partial_value(context).is_none()
     }
 
     /// Keeps `message`, in place of any earlier one from its sender, until the current load ends.

@@ -13,6 +13,7 @@ use cellswarm_types::{Ballot, RecordUpdate, ReplicaId, Timestamp, ValueId};
 
 use super::{Replica, Role};
 use crate::context::Context;
+use crate::failure_reports::FailureVerdict;
 use crate::host::Host;
 use crate::message::{RegisterMessage, ReplyStatus};
 use crate::record::{Record, VoteSet};
@@ -22,6 +23,8 @@ use crate::transitions::{Activation, ResignationReason};
 /// owner needs no promises from others.
 const FIRST_ROUND: u64 = 1;
 const PRE_VOTE_TIMEOUT: Duration = Duration::from_millis(600);
+/// Replaces a lost pre-vote while the members are also asked whether the host has failed.
+const INQUIRING_PRE_VOTE_INTERVAL: Duration = Duration::from_millis(300);
 /// The wait for the candidate's own promise, beyond the duration of its last syncs. It blocks the
 /// others from then on, so load does not lengthen this timeout or the next two.
 const OWN_PROMISE_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -258,8 +261,18 @@ impl Replica {
     /// Advances a campaign, and returns the time of the next poll if it continues.
     pub(super) fn poll_candidate(&mut self, context: &mut Context) -> Option<Timestamp> {
         let Role::Candidate(candidate) = &mut self.role else { return None };
+        let mut verdict = None;
+        let host = self.record.header().promised.proposer;
         if let Phase::PreVoting(reason) = candidate.phase {
-            poll_pre_vote(context, &mut self.record, candidate, reason);
+            verdict = confirm_host_failure(context, &self.record, reason);
+            poll_pre_vote(context, &mut self.record, candidate, reason, verdict);
+        }
+        // The load takes longer than the election, so it starts as soon as that is likely to be won.
+        if !self.queue.is_empty()
+            && (verdict.is_some() || candidate.get_ballot().is_some())
+            && self.record.start_takeover_load(context)
+        {
+            context.node.failure_reports.record_load(host);
         }
         if let Phase::Preparing(ballot) = candidate.phase {
             poll_prepare(context, &self.record, candidate, ballot);
@@ -268,7 +281,15 @@ impl Replica {
         let is_fetch_due =
             fetch.is_some() && candidate.start_retry(context, &self.record, FETCH_RETRY_INTERVAL);
         let grace_ends_at = candidate.grace_ends_at.filter(|&time| time > context.now);
-        let poll_time = grace_ends_at.unwrap_or(candidate.retry_at).min(candidate.retry_at);
+        let report_time = (verdict.is_some() && candidate.get_ballot().is_none())
+            .then(|| context.now + PROBE_INTERVAL);
+        let poll_time =
+            grace_ends_at.into_iter().chain(report_time).fold(candidate.retry_at, Timestamp::min);
+        let poll_time = if verdict == Some(FailureVerdict::Expected) {
+            context.now + PROBE_INTERVAL
+        } else {
+            poll_time
+        };
         let is_slow = context.now - candidate.phase_started_at >= SLOW_FETCH_DURATION;
         let mut has_failed = candidate.has_timed_out(context, &self.record);
         match fetch {
@@ -301,6 +322,7 @@ impl Replica {
 
     pub(super) fn become_host(&mut self, context: &mut Context, ballot: Ballot, adopted: ValueId) {
         let mut host = Box::new(Host::new(&self.record, ballot, adopted));
+        host.is_elected = true;
         if let Role::Candidate(candidate) = &self.role {
             host.activation = Some(Box::new(candidate.activation));
         }
@@ -363,26 +385,45 @@ impl Replica {
     }
 }
 
+/// Returns `None` unless the host is suspected and this node is its first successor. Any other
+/// candidate needs the pre-vote of its cell, whose exclusive grants keep it from competing.
+fn confirm_host_failure(
+    context: &mut Context,
+    record: &Record,
+    reason: CampaignReason,
+) -> Option<FailureVerdict> {
+    let (host, config) = (record.header().promised.proposer, record.config());
+    ((context.is_suspected(host) || context.environment.is_verifying_disk(host))
+        && !matches!(reason, CampaignReason::Invitation { .. })
+        && context.is_first_successor(host, config))
+    .then(|| context.confirm_failure(host, config))
+}
+
 fn poll_pre_vote(
     context: &mut Context,
     record: &mut Record,
     candidate: &mut Candidate,
     reason: CampaignReason,
+    verdict: Option<FailureVerdict>,
 ) {
     let (is_invited, has_consent) = match reason {
         CampaignReason::Invitation { host_rank } => (true, candidate.votes.contains(host_rank)),
         _ => (false, true),
     };
-    if has_consent && candidate.votes.len() >= record.config().quorum_size() {
+    if verdict == Some(FailureVerdict::Confirmed)
+        || (has_consent && candidate.votes.len() >= record.config().quorum_size())
+    {
         context.node.statistics.handovers_total += u64::from(is_invited);
         let round =
             candidate.highest_round.max(record.header().promised.round).max(FIRST_ROUND) + 1;
         start_prepare(context, record, candidate, round);
-    } else if candidate.start_retry(
-        context,
-        record,
-        get_pre_vote_interval(context, record, candidate),
-    ) {
+    } else if verdict != Some(FailureVerdict::Expected)
+        && candidate.start_retry(
+            context,
+            record,
+            get_pre_vote_interval(context, record, candidate, verdict),
+        )
+    {
         let pre_vote = RegisterMessage::PreVote { is_invited };
         if reason == CampaignReason::HostCheck {
             record.send(context, context.local_replica(), pre_vote);
@@ -401,7 +442,15 @@ fn poll_pre_vote(
 }
 
 /// Each pre-vote makes its receivers ping a silent host. Otherwise it only replaces a lost one.
-fn get_pre_vote_interval(context: &Context, record: &Record, candidate: &Candidate) -> Duration {
+fn get_pre_vote_interval(
+    context: &Context,
+    record: &Record,
+    candidate: &Candidate,
+    verdict: Option<FailureVerdict>,
+) -> Duration {
+    if verdict.is_some() {
+        return INQUIRING_PRE_VOTE_INTERVAL;
+    }
     let host = record.header().promised.proposer;
     let is_host_silent = context.node.peers.is_awaiting_answer(host, context.now);
     let age = context.now - candidate.phase_started_at;

@@ -276,7 +276,7 @@ impl Replica {
         }
     }
 
-    /// A follower loads the value when the cell becomes busy, and otherwise evicts it.
+    /// A follower loads the value when the cell becomes busy, and otherwise evicts it unless the host is silent.
     fn update_standby(&mut self, context: &mut Context) {
         let state = &mut self.maintenance;
         let version_count = std::mem::take(&mut state.accepted_version_count);
@@ -288,7 +288,7 @@ impl Replica {
             }
         } else if let Some(visit_count) = state.standby_visit_count.checked_sub(1) {
             state.standby_visit_count = visit_count;
-        } else {
+        } else if !context.is_suspected(self.record.header().promised.proposer) {
             self.record.evict_value();
         }
     }
@@ -455,6 +455,10 @@ impl Replica {
             && rate.is_none_or(|rate| context.node.balancer.reserve_capacity(rate, is_preferred))
         {
             self.start_campaign(context, CampaignReason::Invitation { host_rank });
+            // Otherwise the cell would stay stopped during the load.
+            if rate.is_some_and(|rate| rate > 0) {
+                self.record.start_takeover_load(context);
+            }
         } else {
             self.record.send(context, members[host_rank], RegisterMessage::InviteDeclined);
         }

@@ -9,6 +9,7 @@ mod cell_map;
 mod packing;
 mod patch_bases;
 mod prefetch;
+mod preload;
 mod value_cache;
 
 use std::ops::RangeInclusive;

@@ -13,10 +13,14 @@ use rustc_hash::FxHashMap;
 
 /// Keeps a board's load thread busy through a sync and a pause of the event loop.
 const MAX_RUNNING_LOADS: usize = 32;
+/// The same for the class `Recovery`, beside the others. The store sorts the loads that wait together,
+/// so that those of a takeover share their reads.
+const MAX_RECOVERY_LOADS: usize = 768;
 
 #[derive(Default)]
 pub(crate) struct ValueLoads {
-    running_cells: Vec<CellId>,
+    /// Those of the other classes, and those of `Recovery`.
+    running_cells: [Vec<CellId>; 2],
     /// Also counts the loads that do not wait here, such as those for transfers.
     pending_count: usize,
     /// By class, with the time of each entry. An entry counts only if `classes` agrees with it.
@@ -29,12 +33,24 @@ pub(crate) struct ValueLoads {
     selected_cell: Option<CellId>,
 }
 
+fn has_room(running_cells: &[Vec<CellId>; 2], class: WorkClass) -> bool {
+    match class {
+        WorkClass::Recovery => running_cells[1].len() < MAX_RECOVERY_LOADS,
+        _ => running_cells[0].len() < MAX_RUNNING_LOADS,
+    }
+}
+
 impl ValueLoads {
     /// Returns true if `cell` must start its load now. Otherwise it waits, in `class` or a higher one.
     pub fn try_start_load(&mut self, now: Timestamp, cell: CellId, class: WorkClass) -> bool {
-        let is_next = self.selected_cell.take() == Some(cell) || self.classes.is_empty();
-        if is_next && self.running_cells.len() < MAX_RUNNING_LOADS {
-            self.running_cells.push(cell);
+        let is_recovery = class == WorkClass::Recovery;
+        let is_next = self.selected_cell.take() == Some(cell)
+            || WorkClass::ALL.into_iter().all(|other| {
+                (other == WorkClass::Recovery) != is_recovery
+                    || self.queues[other as usize].is_empty()
+            });
+        if is_next && has_room(&self.running_cells, class) {
+            self.running_cells[usize::from(is_recovery)].push(cell);
             return true;
         }
         if self.classes.get(&cell).is_none_or(|&other| class < other) {
@@ -42,6 +58,10 @@ impl ValueLoads {
             self.queues[class as usize].push_back((now, cell));
         }
         false
+    }
+
+    pub fn count_free_recovery_loads(&self) -> usize {
+        MAX_RECOVERY_LOADS - self.running_cells[1].len()
     }
 
     /// Call it for every load, whether or not it has waited here.
@@ -66,15 +86,16 @@ impl ValueLoads {
 
     pub fn finish_load(&mut self, cell: CellId) {
         self.pending_count = self.pending_count.saturating_sub(1);
-        self.running_cells.retain(|&other| other != cell);
+        self.running_cells.iter_mut().for_each(|cells| cells.retain(|&other| other != cell));
     }
 
     /// Returns a cell that may load, and that the caller must poll next. It may have no work left.
     pub fn select_next_cell(&mut self) -> Option<CellId> {
         self.selected_cell = None;
-        while self.selected_cell.is_none() && self.running_cells.len() < MAX_RUNNING_LOADS {
-            let class =
-                self.selector.select_class(|class| !self.queues[class as usize].is_empty())?;
+        while self.selected_cell.is_none() {
+            let class = self.selector.select_class(|class| {
+                !self.queues[class as usize].is_empty() && has_room(&self.running_cells, class)
+            })?;
             let (_, cell) = self.queues[class as usize].pop_front()?;
             if self.classes.get(&cell) == Some(&class) {
                 self.classes.remove(&cell);
@@ -84,9 +105,11 @@ impl ValueLoads {
         self.selected_cell
     }
 
-    /// Returns how long the oldest entry has waited.
+    /// Returns how long the oldest entry has waited. A takeover loads each value once, however few calls
+    /// this node admits, so its loads do not count.
     pub fn get_delay(&self, now: Timestamp) -> Duration {
-        let oldest_entries = self.queues.iter().filter_map(VecDeque::front);
+        let classes = WorkClass::ALL.into_iter().filter(|&class| class != WorkClass::Recovery);
+        let oldest_entries = classes.filter_map(|class| self.queues[class as usize].front());
         oldest_entries.map(|&(time, _)| now - time).max().unwrap_or_default()
     }
 }

@@ -15,6 +15,7 @@ mod directed;
 mod dormancy;
 mod effects;
 mod environment;
+mod failed_hosts;
 mod flow_control;
 mod golden;
 mod host_balancing;

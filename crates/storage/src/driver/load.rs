@@ -1,12 +1,15 @@
 //! The load thread: reads values from the locations that the commit thread resolved.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use cellswarm_types::CellId;
 
 use super::{Context, MAX_QUEUED_LOAD_COUNT, RETRY_INTERVAL, StorageEvent};
+use crate::data_file::Extent;
 use crate::lock_mutex;
+use crate::partition::PartitionId;
 use crate::reader::{Chain, Reader};
 
 /// A value that stays unreadable for this many attempts is lost, which is corruption.
@@ -21,27 +24,56 @@ pub(super) struct Load {
     pub chain: Chain,
 }
 
-/// Answers every load, unless the store is corrupt or closed. Of those that wait together, the ones
-/// without chunks go first, and the others go by partition.
+/// The partition, the base and the number of arrival.
+type LoadKey = (Option<PartitionId>, Option<Extent>, u64);
+
+/// Serves loads in cycles of their order on the disk, so that those of a partition share their reads.
+#[derive(Default)]
+struct LoadQueue {
+    loads: BTreeMap<LoadKey, Load>,
+    last_key: LoadKey,
+    arrival_count: u64,
+}
+
+impl LoadQueue {
+    fn push_load(&mut self, load: Load) {
+        self.arrival_count += 1;
+        let key = (load.chain.get_partition(), load.chain.get_base(), self.arrival_count);
+        self.loads.insert(key, load);
+    }
+
+    fn pop_load(&mut self) -> Option<Load> {
+        // Further loads of the last base wait for the next cycle, so that they cannot delay the others.
+        let (partition, base, _) = self.last_key;
+        let later = self.loads.range((partition, base, u64::MAX)..);
+        self.last_key = *later.chain(&self.loads).next()?.0;
+        self.loads.remove(&self.last_key)
+    }
+}
+
+/// Answers every load, unless the store is corrupt or closed.
 pub(super) fn run_loads(context: &Context, receiver: &Receiver<Load>) {
     let (mut reader, mut expiry_time) = (Reader::default(), Instant::now());
+    let (mut queue, mut report_time) = (LoadQueue::default(), Instant::now());
     loop {
-        let timeout = if reader.is_empty() { Duration::MAX } else { EXPIRY_INTERVAL };
-        let mut loads = match receiver.recv_timeout(timeout) {
-            Ok(load) => vec![load],
-            Err(RecvTimeoutError::Timeout) => Vec::new(),
-            Err(RecvTimeoutError::Disconnected) => return,
-        };
-        loads.extend(receiver.try_iter().take(MAX_QUEUED_LOAD_COUNT));
-        loads.sort_by_key(|load| load.chain.get_partition());
-        let mut report_time = Instant::now();
+        if queue.loads.is_empty() {
+            let timeout = if reader.is_empty() { Duration::MAX } else { EXPIRY_INTERVAL };
+            match receiver.recv_timeout(timeout) {
+                Ok(load) => queue.push_load(load),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            report_time = Instant::now();
+        }
+        let free_count = MAX_QUEUED_LOAD_COUNT - queue.loads.len();
+        receiver.try_iter().take(free_count).for_each(|load| queue.push_load(load));
         let mut report_progress = || {
             if report_time.elapsed() >= PROGRESS_INTERVAL {
                 report_time = Instant::now();
                 context.emit_event(StorageEvent::LoadProgressed);
             }
         };
-        for load in loads {
+        if let Some(load) = queue.pop_load() {
             run_load(context, &mut reader, load, &mut report_progress);
             let mut pending_count = lock_mutex(&context.pending_load_count);
             *pending_count -= 1;

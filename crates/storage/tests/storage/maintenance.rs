@@ -125,9 +125,7 @@ impl Board {
         }
         // The page cache answers the read of a base that was read ahead, so its bytes count once.
         let statistics = self.store.get_statistics();
-        let load_bytes = statistics.read_bytes - initial_bytes - statistics.readahead_bytes;
-        assert!(statistics.readahead_bytes < load_bytes, "{statistics:?}");
-        load_bytes
+        statistics.read_bytes - initial_bytes - statistics.readahead_hit_bytes
     }
 }
 

@@ -633,6 +633,23 @@ fn board_that_needs_four_times_as_long_for_its_work_loses_its_cells() {
     site.finish_run(&[3]);
 }
 
+/// Each cell has a message in about 3 s, so its move would cost more than it saves.
+#[test]
+pub fn briefly_slower_board_keeps_its_rarely_used_cells() {
+    let mut site = Site::new(create_parameters(7), 7 * 10 * CELLS_PER_NODE, 7 * 70);
+    site.ingresses.retain(|&node| node != 3);
+    let (activation_count, start_time) = (site.count_activations(), site.simulation.now());
+    let fault = BoardFault { cpu_slowdown: Some(2.0), ..BoardFault::default() };
+    site.simulation.set_board_fault(3, fault);
+    site.run_load(6 * SECOND);
+    site.simulation.set_board_fault(3, BoardFault::default());
+    let end_time = site.run_load(4 * SECOND).end;
+    let move_count = site.count_activations() - activation_count;
+    assert_eq!(move_count, 0, "cells have moved");
+    site.assert_load_held(&(start_time..end_time));
+    site.finish_run(&[]);
+}
+
 #[test]
 fn board_with_a_slow_cpu_takes_back_only_the_cells_that_it_can_serve() {
     let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);

@@ -8,7 +8,7 @@ use std::process::Command;
 use cellswarm_simulator::run_seed;
 use cellswarm_types::mutation::set_active_mutation;
 
-use crate::{clocks, disks, partitions, rules};
+use crate::{clocks, disks, health, partitions, rules};
 
 /// Any change of the production code changes what a seed does, so the tests search the first seeds.
 const MAX_SEED_COUNT: u64 = 1000;
@@ -48,7 +48,8 @@ const CAUGHT_BY_SEEDS: [(&str, &str); 30] = [
 ];
 
 /// Each mutation with a scenario, and a part of the message with which it must fail.
-const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 8] = [
+const CAUGHT_BY_SCENARIOS: [(&str, fn(), &str); 9] = [
+    ("ignore_move_cost", health::briefly_slower_board_keeps_its_rarely_used_cells, "have moved"),
     ("expiry_leaves_zone", rules::cell_of_an_expired_node_stays_in_its_zone, "has left its zone"),
     ("eviction_leaves_zone", rules::eviction_keeps_cells_in_their_zone, "has left its zone"),
     ("move_by_older_rules", rules::nodes_with_older_rules_move_no_cell_back, "keeps moving"),
