@@ -21,8 +21,6 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(500);
 const REPORT_REFRESH_INTERVAL: Duration = Duration::from_millis(150);
 /// The members that already know of a failure report it within this time.
 const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
-/// This many single loads have read most chunks of a host's cells, so the others cost less together.
-const LOADS_BEFORE_PRELOAD: u32 = 24;
 
 #[derive(Default)]
 struct Witness {
@@ -34,9 +32,6 @@ struct Inquiry {
     started_at: Timestamp,
     used_at: Timestamp,
     witnesses: FxHashMap<ReplicaId, Witness>,
-    /// The values that requests have made this node load.
-    load_count: u32,
-    is_preloaded: bool,
 }
 
 /// By host.
@@ -59,32 +54,13 @@ impl FailureReports {
         }
     }
 
-    pub fn record_load(&mut self, host: ReplicaId) {
-        self.0.entry(host).and_modify(|inquiry| inquiry.load_count += 1);
-    }
-
-    /// Returns a silent host whose cells are in such demand that all their values should be loaded.
-    pub fn take_host_to_preload(&mut self) -> Option<ReplicaId> {
-        let mut inquiries = self.0.iter_mut();
-        let (&host, inquiry) = inquiries.find(|(_, inquiry)| {
-            inquiry.load_count >= LOADS_BEFORE_PRELOAD && !inquiry.is_preloaded
-        })?;
-        inquiry.is_preloaded = true;
-        Some(host)
-    }
-
     pub fn remove_expired(&mut self, now: Timestamp) {
         self.0.retain(|_, inquiry| now - inquiry.used_at < REPORT_LIFETIME);
     }
 
     fn get_inquiry(&mut self, now: Timestamp, host: ReplicaId) -> &mut Inquiry {
-        let create_inquiry = || Inquiry {
-            started_at: now,
-            used_at: now,
-            witnesses: FxHashMap::default(),
-            load_count: 0,
-            is_preloaded: false,
-        };
+        let create_inquiry =
+            || Inquiry { started_at: now, used_at: now, witnesses: FxHashMap::default() };
         let inquiry = self.0.entry(host).or_insert_with(create_inquiry);
         inquiry.used_at = now;
         inquiry

@@ -102,9 +102,6 @@ impl Maintenance {
                 self.start_repairs(context, replicas);
             }
         }
-        if let Some(host) = context.node.failure_reports.take_host_to_preload() {
-            replicas.preload_values(context, host);
-        }
         self.takeovers.start_campaigns(context, replicas);
         self.next_tick_at
     }

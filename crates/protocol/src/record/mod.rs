@@ -182,12 +182,12 @@ impl Record {
         }
     }
 
-    /// Returns true if it has started to load the value, for a node that is about to host the cell.
-    pub fn start_takeover_load(&mut self, context: &mut Context) -> bool {
+    /// Starts to load the value of a cell that this node is about to host, or waits for its turn.
+    pub fn start_takeover_load(&mut self, context: &mut Context) {
         let loads = &mut context.node.scheduler.value_loads;
-        self.is_on_disk()
-            && loads.try_start_load(context.now, self.cell, WorkClass::Recovery)
-            && self.load_partial_value(context).is_none()
+        if self.is_on_disk() && loads.try_start_load(context.now, self.cell, WorkClass::Recovery) {
+            self.load_partial_value(context);
+        }
     }
 
     /// Keeps `message`, in place of any earlier one from its sender, until the current load ends.

@@ -262,19 +262,16 @@ impl Replica {
     pub(super) fn poll_candidate(&mut self, context: &mut Context) -> Option<Timestamp> {
         let Role::Candidate(candidate) = &mut self.role else { return None };
         let mut verdict = None;
-        let host = self.record.header().promised.proposer;
         if let Phase::PreVoting(reason) = candidate.phase {
             verdict = confirm_host_failure(context, &self.record, reason);
             poll_pre_vote(context, &mut self.record, candidate, reason, verdict);
         }
-        // The load takes longer than the election, so it starts as soon as that is likely to be won.
-        if !self.queue.is_empty()
-            && (verdict.is_some() || candidate.get_ballot().is_some())
-            && self.record.start_takeover_load(context)
-        {
-            context.node.failure_reports.record_load(host);
-        }
         if let Phase::Preparing(ballot) = candidate.phase {
+            // The load takes longer than the election. An earlier one would let a busy host, which is
+            // often suspected, make its neighbors busy too.
+            if !self.queue.is_empty() {
+                self.record.start_takeover_load(context);
+            }
             poll_prepare(context, &self.record, candidate, ballot);
         }
         let fetch = candidate.get_fetch();

@@ -276,7 +276,7 @@ impl Replica {
         }
     }
 
-    /// A follower loads the value when the cell becomes busy, and otherwise evicts it unless the host is silent.
+    /// A follower loads the value when the cell becomes busy, and otherwise evicts it.
     fn update_standby(&mut self, context: &mut Context) {
         let state = &mut self.maintenance;
         let version_count = std::mem::take(&mut state.accepted_version_count);
@@ -288,7 +288,7 @@ impl Replica {
             }
         } else if let Some(visit_count) = state.standby_visit_count.checked_sub(1) {
             state.standby_visit_count = visit_count;
-        } else if !context.is_suspected(self.record.header().promised.proposer) {
+        } else {
             self.record.evict_value();
         }
     }

@@ -9,7 +9,6 @@ mod cell_map;
 mod packing;
 mod patch_bases;
 mod prefetch;
-mod preload;
 mod value_cache;
 
 use std::ops::RangeInclusive;

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 const MAX_RUNNING_LOADS: usize = 32;
 /// The same for the class `Recovery`, beside the others. The store sorts the loads that wait together,
 /// so that those of a takeover share their reads.
-const MAX_RECOVERY_LOADS: usize = 768;
+const MAX_RECOVERY_LOADS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct ValueLoads {
@@ -58,10 +58,6 @@ impl ValueLoads {
             self.queues[class as usize].push_back((now, cell));
         }
         false
-    }
-
-    pub fn count_free_recovery_loads(&self) -> usize {
-        MAX_RECOVERY_LOADS - self.running_cells[1].len()
     }
 
     /// Call it for every load, whether or not it has waited here.

@@ -7,17 +7,17 @@ use cellswarm_protocol::{Message, RegisterMessage, Statistics};
 
 use crate::cluster::*;
 
-const CELL_COUNT: usize = 200;
+const CELL_COUNT: usize = 300;
 
 fn get_cell_name(index: usize) -> String {
     format!("test/{index}")
 }
 
 /// Node 1 has no value in memory.
-fn create_cluster(value_bytes: usize) -> ScriptedCluster {
+fn create_cluster() -> ScriptedCluster {
     let mut cluster = ScriptedCluster::new();
     for index in 0..CELL_COUNT {
-        let call = create_call(&get_cell_name(index), "append_quietly", "a".repeat(value_bytes));
+        let call = create_call(&get_cell_name(index), "append_quietly", "a");
         cluster.execute_request(0, call).unwrap();
     }
     cluster.run_for(8000);
@@ -35,7 +35,7 @@ fn submit_calls(cluster: &mut ScriptedCluster, ingress: usize, count: usize) -> 
 
 #[test]
 fn successor_asks_once_per_member_and_not_once_per_cell_whether_the_host_has_failed() {
-    let (mut cluster, message_count) = (create_cluster(1), Rc::new(Cell::new(0)));
+    let (mut cluster, message_count) = (create_cluster(), Rc::new(Cell::new(0)));
     let counter = message_count.clone();
     cluster.set_filter(move |_, _, message| {
         let is_counted = matches!(
@@ -55,7 +55,7 @@ fn successor_asks_once_per_member_and_not_once_per_cell_whether_the_host_has_fai
 
 #[test]
 fn successor_that_alone_cannot_reach_the_host_deposes_it_in_no_cell() {
-    let mut cluster = create_cluster(1);
+    let mut cluster = create_cluster();
     let count_ballots =
         |cluster: &ScriptedCluster| cluster.sum_statistic(|statistics| statistics.ballots_total);
     let initial_count = count_ballots(&cluster);
@@ -83,42 +83,28 @@ fn detects_a_failure_that_no_majority_has_confirmed() {
     ));
 }
 
-/// Returns the loads that node 1 has started before its first ballot, while `call_count` cells have a call.
-fn count_early_loads(value_bytes: usize, call_count: usize) -> usize {
-    let mut cluster = create_cluster(value_bytes);
-    // A value of its own tells the successor how large the others are.
-    cluster.set_target([1, 2, 3, 4, 5]);
-    let call = create_call(OTHER_CELL, "append_quietly", "a".repeat(value_bytes));
-    cluster.execute_request(1, call).unwrap();
-    cluster.set_target([0, 1, 2, 3, 4]);
-    let initial = get_successor_statistics(&cluster);
-    cluster.nodes[0].is_running = false;
-    let calls = submit_calls(&mut cluster, 9, call_count);
-    let mut load_count = 0;
-    while get_successor_statistics(&cluster).ballots_total == initial.ballots_total {
-        load_count = get_successor_statistics(&cluster).value_loads_total;
-        cluster.run_for(1);
-    }
-    calls.into_iter().for_each(|call| assert!(cluster.wait_for_result(call).is_ok()));
-    (load_count - initial.value_loads_total) as usize
-}
-
-#[test]
-fn successor_loads_all_values_of_a_silent_host_only_if_they_are_in_demand_and_small() {
-    assert_eq!(count_early_loads(1, 10), 10);
-    assert!(count_early_loads(1, 30) >= CELL_COUNT);
-    assert_eq!(count_early_loads(200 << 10, 30), 30);
-}
-
 #[test]
 fn loads_of_a_takeover_are_no_congestion() {
-    let mut cluster = create_cluster(1);
+    let mut cluster = create_cluster();
     (cluster.nodes[0].is_running, cluster.nodes[1].is_loading) = (false, false);
     for ingress in 5..NODE_COUNT {
         submit_calls(&mut cluster, ingress, CELL_COUNT);
     }
     cluster.run_for(1500);
     let statistics = get_successor_statistics(&cluster);
-    assert!(cluster.nodes[1].environment.loads.len() >= CELL_COUNT);
+    let load_count = cluster.nodes[1].environment.loads.len();
+    assert!((CELL_COUNT / 2..CELL_COUNT).contains(&load_count), "{load_count} loads have started");
     assert!(statistics.queue_delay.is_zero() && statistics.window_size >= 64, "{statistics:?}");
+}
+
+#[test]
+fn successor_loads_the_value_during_its_election() {
+    let mut cluster = create_cluster();
+    let initial = get_successor_statistics(&cluster);
+    (cluster.nodes[0].is_running, cluster.nodes[1].is_syncing) = (false, false);
+    submit_calls(&mut cluster, 9, 1);
+    cluster.run_for(600);
+    let statistics = get_successor_statistics(&cluster);
+    assert_eq!(statistics.activations_total, initial.activations_total);
+    assert_eq!(statistics.value_loads_total, initial.value_loads_total + 1);
 }
