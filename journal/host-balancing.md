@@ -70,3 +70,20 @@ Boards without such a record accepted any number, up to 487 where the mean is 16
 
 A prototype of the first and third rule, with another measure of utilization, on 20 other VMs with 9% steal time: 4.8% late in the first 130 s against 16.7% without it, one run each.
 It had 1,600 errors in 242 s against 48,000 in 130 s. It still moved about 170 cells a second, with thresholds of 0.6 and 0.8 and a growth of a sixteenth per pass. The code is more cautious.
+
+## The cost of a move
+
+At the company's density a cell has 0.2 messages a second. The "busiest" 128 cells of a pass had had one message each, and their moves cost the receivers
+77 ms of CPU to save the sender 3 ms a second (computed from [0.6 ms per move](takeover-cost.md)). After one strip loss on 96 boards, 1,100 cells moved that way in 30 s.
+
+| Option | Verdict |
+| --- | --- |
+| A minimum rate, as a decaying count | It would never relieve a slow board whose cells are all quiet. Not built. |
+| A budget of moves per node | It limits the rate of useless moves, and still makes them. Not built. |
+| **A cell leaves once it has had ten messages during the congestion** | As in the ski rental problem, moves then cost at most what staying has cost. A brief congestion moves only busy cells, and a lasting one moves any. |
+
+The count outlasts gaps of 10 s in the congestion. A node that is dedicated to a hot cell still gives away every used cell, because their latency is the reason and not its CPU.
+An invited successor now also loads the value before the host pauses. `briefly_slower_board_keeps_its_rarely_used_cells` fails with the mutation `ignore_move_cost`.
+
+**The 450 takeovers without a fault in that run were not hand-overs,** as I had assumed. They came in bursts of 60 to 150 within one sample, with no degraded member.
+That matches a board that stops for 400 to 600 ms, and loses the cells that get a request meanwhile. The run kept no logs, so the pauses are inferred.
