@@ -4,13 +4,15 @@
 //! # Invariant
 //!
 //! A campaign skips its own pre-vote only while a majority of its members finds the host failed. Otherwise
-//! a node that alone cannot reach a host would depose it in every cell. Safety depends on no pre-vote.
+//! a node that alone cannot reach a host would depose it in every cell. This node must also have won the
+//! pre-vote of another cell of that host, and lost none. Otherwise a node that has missed the failover would
+//! depose the new hosts. Safety depends on no pre-vote.
 
 use std::time::Duration;
 
 use cellswarm_types::flow_control::PROBE_INTERVAL;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{Config, ReplicaId, Timestamp};
+use cellswarm_types::{CellId, Config, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -19,8 +21,10 @@ use crate::message::Message;
 /// A report counts for this long, and an inquiry that no campaign uses ends after it.
 const REPORT_LIFETIME: Duration = Duration::from_millis(500);
 const REPORT_REFRESH_INTERVAL: Duration = Duration::from_millis(150);
-/// The members that already know of a failure report it within this time.
-const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
+/// If the members already know of a failure, their reports and grants arrive within this time.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(150);
+/// This many cells have their own pre-votes at the usual interval, until one has won.
+const MAX_SAMPLE_CELLS: usize = 3;
 
 #[derive(Default)]
 struct Witness {
@@ -28,10 +32,15 @@ struct Witness {
     reported_at: Option<Timestamp>,
 }
 
+#[derive(Default)]
 struct Inquiry {
     started_at: Timestamp,
     used_at: Timestamp,
     witnesses: FxHashMap<ReplicaId, Witness>,
+    sample_cells: Vec<CellId>,
+    has_won_pre_vote: bool,
+    /// True if a cell of the host has turned out to have another one.
+    has_other_successor: bool,
 }
 
 /// By host.
@@ -54,13 +63,20 @@ impl FailureReports {
         }
     }
 
+    pub fn record_won_pre_vote(&mut self, host: ReplicaId) {
+        self.0.entry(host).and_modify(|inquiry| inquiry.has_won_pre_vote = true);
+    }
+
+    pub fn record_other_successor(&mut self, host: ReplicaId) {
+        self.0.entry(host).and_modify(|inquiry| inquiry.has_other_successor = true);
+    }
+
     pub fn remove_expired(&mut self, now: Timestamp) {
         self.0.retain(|_, inquiry| now - inquiry.used_at < REPORT_LIFETIME);
     }
 
     fn get_inquiry(&mut self, now: Timestamp, host: ReplicaId) -> &mut Inquiry {
-        let create_inquiry =
-            || Inquiry { started_at: now, used_at: now, witnesses: FxHashMap::default() };
+        let create_inquiry = || Inquiry { started_at: now, used_at: now, ..Inquiry::default() };
         let inquiry = self.0.entry(host).or_insert_with(create_inquiry);
         inquiry.used_at = now;
         inquiry
@@ -86,7 +102,13 @@ impl Context<'_> {
     }
 
     /// Returns whether a majority of `config` finds `host` failed, and asks the members whose turn it is.
-    pub fn confirm_failure(&mut self, host: ReplicaId, config: &Config) -> FailureVerdict {
+    /// Returns `None` if `cell` is a sample, which needs its own pre-vote.
+    pub fn confirm_failure(
+        &mut self,
+        host: ReplicaId,
+        cell: CellId,
+        config: &Config,
+    ) -> Option<FailureVerdict> {
         self.probe_peer(host);
         let (now, local_replica, has_failed) =
             (self.now, self.local_replica(), self.is_absent(host));
@@ -111,12 +133,19 @@ impl Context<'_> {
         }
         let has_majority = report_count >= config.quorum_size()
             || is_mutation_active("confirm_failure_without_majority");
-        let age = now - self.node.failure_reports.get_inquiry(now, host).started_at;
-        match has_failed {
-            true if has_majority => FailureVerdict::Confirmed,
-            true if age < FIRST_REPORT_TIMEOUT => FailureVerdict::Expected,
-            _ => FailureVerdict::Unconfirmed,
+        let inquiry = self.node.failure_reports.get_inquiry(now, host);
+        let is_current = (inquiry.has_won_pre_vote && !inquiry.has_other_successor)
+            || is_mutation_active("confirm_failure_without_sample");
+        if has_failed && has_majority && is_current {
+            return Some(FailureVerdict::Confirmed);
         }
+        if inquiry.sample_cells.len() < MAX_SAMPLE_CELLS && !inquiry.sample_cells.contains(&cell) {
+            inquiry.sample_cells.push(cell);
+        }
+        let is_expected = has_failed && now - inquiry.started_at < FIRST_REPORT_TIMEOUT;
+        let verdict =
+            if is_expected { FailureVerdict::Expected } else { FailureVerdict::Unconfirmed };
+        (!inquiry.sample_cells.contains(&cell)).then_some(verdict)
     }
 
     /// Pings `host`, and tells `successor` once that has failed. The successor repeats its query until then.

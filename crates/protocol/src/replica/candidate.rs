@@ -278,14 +278,9 @@ impl Replica {
         let is_fetch_due =
             fetch.is_some() && candidate.start_retry(context, &self.record, FETCH_RETRY_INTERVAL);
         let grace_ends_at = candidate.grace_ends_at.filter(|&time| time > context.now);
-        let report_time = (verdict.is_some() && candidate.get_ballot().is_none())
-            .then(|| context.now + PROBE_INTERVAL);
-        let poll_time =
-            grace_ends_at.into_iter().chain(report_time).fold(candidate.retry_at, Timestamp::min);
-        let poll_time = if verdict == Some(FailureVerdict::Expected) {
-            context.now + PROBE_INTERVAL
-        } else {
-            poll_time
+        let poll_time = match candidate.phase {
+            Phase::PreVoting(_) if verdict.is_some() => context.now + PROBE_INTERVAL,
+            _ => grace_ends_at.unwrap_or(candidate.retry_at).min(candidate.retry_at),
         };
         let is_slow = context.now - candidate.phase_started_at >= SLOW_FETCH_DURATION;
         let mut has_failed = candidate.has_timed_out(context, &self.record);
@@ -348,6 +343,7 @@ impl Replica {
         // find that out. The host ignores a promise that is not above its ballot.
         let promised = self.record.header().promised;
         if promised.proposer != host {
+            context.node.failure_reports.record_other_successor(promised.proposer);
             self.record.send(context, host, RegisterMessage::Rejected { promised });
         }
         context.probe_peer(host);
@@ -393,7 +389,7 @@ fn confirm_host_failure(
     ((context.is_suspected(host) || context.environment.is_verifying_disk(host))
         && !matches!(reason, CampaignReason::Invitation { .. })
         && context.is_first_successor(host, config))
-    .then(|| context.confirm_failure(host, config))
+    .then(|| context.confirm_failure(host, record.cell, config))?
 }
 
 fn poll_pre_vote(
@@ -410,6 +406,9 @@ fn poll_pre_vote(
     if verdict == Some(FailureVerdict::Confirmed)
         || (has_consent && candidate.votes.len() >= record.config().quorum_size())
     {
+        if !is_invited {
+            context.node.failure_reports.record_won_pre_vote(record.header().promised.proposer);
+        }
         context.node.statistics.handovers_total += u64::from(is_invited);
         let round =
             candidate.highest_round.max(record.header().promised.round).max(FIRST_ROUND) + 1;

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use cellswarm_protocol::{Message, RegisterMessage, Statistics};
+use cellswarm_types::PeerStatus;
 
 use crate::cluster::*;
 
@@ -53,34 +54,65 @@ fn successor_asks_once_per_member_and_not_once_per_cell_whether_the_host_has_fai
     assert!(message_count.get() < CELL_COUNT / 2, "{} questions", message_count.get());
 }
 
+/// The host's claims of the first cell are lost, so node 1 wins that cell's pre-vote.
 #[test]
-fn successor_that_alone_cannot_reach_the_host_deposes_it_in_no_cell() {
+fn successor_that_alone_cannot_reach_the_host_deposes_it_in_no_other_cell() {
     let mut cluster = create_cluster();
-    let count_ballots =
-        |cluster: &ScriptedCluster| cluster.sum_statistic(|statistics| statistics.ballots_total);
-    let initial_count = count_ballots(&cluster);
-    cluster.set_filter(|from, to, _| if from + to == 1 { Action::Drop } else { Action::Deliver });
-    for _ in 0..3 {
-        for call in submit_calls(&mut cluster, 1, 30) {
-            assert_eq!(
-                cluster.wait_for_result(call).unwrap().host,
-                get_replica(0),
-                "it was deposed"
-            );
-        }
-        cluster.run_for(700);
+    let first_cell = create_call(&get_cell_name(0), "get", "").cell.id();
+    cluster.set_filter(move |from, to, message| match message {
+        _ if from + to == 1 => Action::Drop,
+        Message::Register { cell, .. } if from == 0 && *cell == first_cell => Action::Drop,
+        _ => Action::Deliver,
+    });
+    submit_calls(&mut cluster, 1, 1);
+    for index in 1..CELL_COUNT {
+        cluster.submit_request(1, create_call(&get_cell_name(index), "get", ""));
+        cluster.run_for(5);
     }
-    assert_eq!(count_ballots(&cluster), initial_count, "it was deposed");
+    let activation_count = get_successor_statistics(&cluster).activations_total;
+    assert_eq!(activation_count, 1, "the host was deposed");
+}
+
+/// Node 2 is the first successor here, so that its ballot exceeds that of node 1 in the same round.
+#[test]
+fn successor_that_has_missed_the_failover_deposes_no_new_host() {
+    let mut cluster = ScriptedCluster::new();
+    cluster.set_target([0, 2, 1, 3, 4]);
+    for call in submit_calls(&mut cluster, 0, 50) {
+        cluster.wait_for_result(call).unwrap();
+    }
+    cluster.run_for(2000);
+    (cluster.nodes[0].is_running, cluster.nodes[2].is_running) = (false, false);
+    [0, 2].into_iter().for_each(|node| cluster.set_status(node, PeerStatus::Down));
+    cluster.run_for(3000);
+    assert!(get_successor_statistics(&cluster).hosted_cell_count >= 50);
+    // Node 2 learns of the new host only through its own campaigns.
+    cluster.set_filter(|_, _, message| match message {
+        Message::Register { body: RegisterMessage::Accept(_), .. } => Action::Drop,
+        _ => Action::Deliver,
+    });
+    cluster.nodes[2].is_running = true;
+    cluster.set_status(2, PeerStatus::Stable);
+    cluster.run_for(3000);
+    assert_eq!(cluster.nodes[2].protocol.get_statistics().ballots_total, 0, "the host was deposed");
 }
 
 #[test]
 #[cfg(debug_assertions)]
-fn detects_a_failure_that_no_majority_has_confirmed() {
-    assert_caught_mutation((
-        successor_that_alone_cannot_reach_the_host_deposes_it_in_no_cell,
-        "confirm_failure_without_majority",
-        "it was deposed",
-    ));
+fn detects_a_pre_vote_that_was_skipped_wrongly() {
+    let cases: [(fn(), _, _); 2] = [
+        (
+            successor_that_alone_cannot_reach_the_host_deposes_it_in_no_other_cell,
+            "confirm_failure_without_majority",
+            "was deposed",
+        ),
+        (
+            successor_that_has_missed_the_failover_deposes_no_new_host,
+            "confirm_failure_without_sample",
+            "was deposed",
+        ),
+    ];
+    cases.into_iter().for_each(assert_caught_mutation);
 }
 
 #[test]
