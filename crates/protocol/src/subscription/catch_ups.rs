@@ -20,6 +20,11 @@ use super::registry::{CellSubscription, Registry};
 const MAX_RECENT_READS: usize = 128;
 const SLOW_READ_DURATION: Duration = Duration::from_millis(100);
 const MAX_READS: usize = 1024;
+/// Patterns start reads only while the expected replies are shorter than this, which a board's link
+/// carries in 25 ms. A pattern that has fallen behind would otherwise fill that link.
+const MAX_EXPECTED_REPLY_BYTES: usize = 32 << 10;
+/// The reply to an older read is not expected soon.
+const EXPECTED_REPLY_DURATION: Duration = Duration::from_millis(500);
 /// Retries start only below this number of running reads.
 const MAX_READS_FOR_RETRY: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -73,6 +78,8 @@ pub(super) struct CatchUps {
     /// The key and start time of each running read, by ID and thus by time.
     reads: BTreeMap<u64, (CatchUpKey, Timestamp)>,
     last_read_id: u64,
+    /// The recent mean length of their replies.
+    reply_bytes: usize,
     /// These continue `queue` and `retries` beyond [`MAX_ENTRIES`].
     deferred_reads: DeferredReads,
     deferred_retries: DeferredReads,
@@ -89,6 +96,17 @@ impl CatchUps {
 
     pub fn has_queued_reads(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    pub fn record_reply(&mut self, byte_count: usize) {
+        self.reply_bytes = (self.reply_bytes * 7 + byte_count) / 8;
+    }
+
+    pub fn has_room_for_pattern_reads(&self, now: Timestamp) -> bool {
+        let max_count = MAX_EXPECTED_REPLY_BYTES / self.reply_bytes.max(1);
+        max_count >= MAX_RECENT_READS
+            || (self.reads.values().nth_back(max_count))
+                .is_none_or(|&(_, time)| now - time >= EXPECTED_REPLY_DURATION)
     }
 
     pub fn is_full(&self) -> bool {

@@ -98,7 +98,9 @@ impl Subscriptions {
     fn poll_read(&mut self, now: Timestamp) -> Option<CatchUpKey> {
         if !self.catch_ups.has_queued_reads() {
             self.catch_ups.queue_deferred_reads(&self.registry, &self.queues);
-            self.queue_unread_cells();
+            if self.catch_ups.has_room_for_pattern_reads(now) {
+                self.queue_unread_cells();
+            }
         }
         self.catch_ups.poll_read(now)
     }
@@ -138,6 +140,7 @@ impl Subscriptions {
             return;
         };
         let host = result.as_ref().ok().map(|response| response.host);
+        result.iter().for_each(|response| self.catch_ups.record_reply(response.body.len()));
         let mut page = match result.and_then(|response| response.decode_body()) {
             Ok(page) => page,
             Err(error) if error.code == ErrorCode::UnknownCell => LocatedBatch {

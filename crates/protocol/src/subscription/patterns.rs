@@ -32,7 +32,7 @@ const BYTES_PER_CELL: usize = 96;
 /// A pattern with at most this much memory is refused only if no larger one is left.
 const SMALL_PATTERN_BYTES: usize = 8 << 10;
 /// The patterns take turns to start this many reads.
-const READS_PER_TURN: usize = 16;
+const READS_PER_TURN: usize = 4;
 /// A pattern starts no read while its subscriber has more queued updates.
 const MAX_UPDATES_FOR_READ: usize = 64;
 

@@ -289,8 +289,7 @@ fn known_issue_busy_cell_is_late_for_over_5_s_after_an_outage() {
         cluster.nodes[7 + index].environment.results.get(&(PROBE_TIME_MS + index as u64))
     });
     assert!(results.iter().flatten().all(|result| result.is_ok()), "{results:?}");
-    assert!(
-        results.iter().all(Option::is_some),
-        "known issue: the backlog of an outage delays new publishes"
-    );
+    let late_count = results.iter().filter(|result| result.is_none()).count();
+    assert!([0, results.len()].contains(&late_count), "{late_count} of the ingresses are late");
+    assert_eq!(late_count, 0, "known issue: the backlog of an outage delays new publishes");
 }

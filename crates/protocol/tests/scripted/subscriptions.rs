@@ -347,6 +347,33 @@ fn checkpoint_does_not_pass_evicted_events_while_they_are_read() {
     assert!(get_resume_time(&subscriber) > max_event_time);
 }
 
+#[test]
+fn pattern_with_a_backlog_has_few_long_replies_in_flight() {
+    const CELL_COUNT: usize = 400;
+    let mut cluster = ScriptedCluster::with_active_host();
+    for index in 0..CELL_COUNT {
+        let events = [create_event("tick", format!("{index:4000}"))];
+        cluster.execute_request(0, create_emit_call(&format!("test/{index}"), events)).unwrap();
+    }
+    let interest = Interest { start: EventPosition::Since(0), ..create_interest("test/*") };
+    let mut subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+    while subscriber.group_payloads().len() < 32 {
+        subscriber.read_for(&mut cluster, 1);
+    }
+    cluster.set_filter(|_, to, message| match message {
+        Message::Subscription(_) | Message::Pong { .. } => Action::Deliver,
+        _ if to == 8 => Action::Delay,
+        _ => Action::Deliver,
+    });
+    let initial_count = cluster.nodes[8].protocol.get_statistics().pending_request_count;
+    subscriber.read_for(&mut cluster, 400);
+    let read_count = cluster.nodes[8].protocol.get_statistics().pending_request_count;
+    assert!((1..=initial_count.max(16)).contains(&read_count), "{read_count} reads are in flight");
+    cluster.set_filter(|_, _, _| Action::Deliver);
+    subscriber.read_for(&mut cluster, 3000);
+    assert_eq!(subscriber.group_payloads().len(), CELL_COUNT);
+}
+
 fn get_resume_time(subscriber: &TestSubscriber) -> SwarmTime {
     let mut times = subscriber.updates.iter().filter_map(|update| match update {
         UpdateKind::Checkpoint { resume_time } => Some(*resume_time),
