@@ -14,6 +14,7 @@ use cellswarm_types::{CellError, ErrorCode, ReplicaId};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::SemaphorePermit;
 
 use crate::MqttServer;
 use crate::session_store::{ClientIdentity, ClientKey, Contact, SHARD_COUNT, read_contact_page};
@@ -22,8 +23,10 @@ const MAX_CONCURRENT_SCANS: usize = 16;
 /// A page takes further shards until it has this many stored clients.
 const MIN_FULL_PAGE_LENGTH: usize = 2000;
 const MAX_CONCURRENT_QUERIES: usize = 64;
-/// For a page's scans, and for each call to a node.
-const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each page of a zone that is cut off takes this long.
+const MAX_SCAN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The replies have a low priority, and share this node's link.
+const MAX_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_CONCURRENT_PAGES: usize = 2;
 
 /// Orders clients by shard, and then by key.
@@ -88,11 +91,6 @@ fn parse_key(text: &str) -> Option<ClientKey> {
     Some(ClientKey(key.to_be_bytes()))
 }
 
-/// Leaves time for the steps that follow.
-fn get_step_timeout(deadline: Deadline) -> Duration {
-    (deadline.get_remaining_time() / 2).min(MAX_STEP_TIMEOUT)
-}
-
 impl MqttServer {
     /// Returns one page of the clients that match `query`.
     pub async fn list_clients(
@@ -149,39 +147,57 @@ impl MqttServer {
                  by its key from `cellswarm client list --json`",
             )
         };
-        if let Some(position) = parse_key(id).map(ClientPosition::from) {
-            let (page, _) =
-                self.read_client_page(position, position.shard_index + 1, deadline).await?;
-            if page.unavailable_cell_count > 0 {
-                return Err(create_unavailable_error());
-            } else if let Some(client) = page.clients.into_iter().find(|client| client.key == id) {
-                return Ok(client);
+        let read_client = async |client_key: ClientKey| {
+            let (position, key) = (ClientPosition::from(client_key), format_key(client_key));
+            match self.read_client_page(position, position.shard_index + 1, deadline).await?.0 {
+                page if page.unavailable_cell_count > 0 => Err(create_unavailable_error()),
+                page => Ok(page.clients.into_iter().find(|client| client.key == key)),
             }
+        };
+        if let Some(client_key) = parse_key(id)
+            && let Some(client) = read_client(client_key).await?
+        {
+            return Ok(client);
         }
         let (mut matches, mut next) = (Vec::new(), Some(ClientPosition::FIRST));
         while let Some(start) = next {
-            let page;
-            (page, next) = self.read_client_page(start, SHARD_COUNT, deadline).await?;
+            let _permit = self.acquire_listing_permit(deadline).await?;
+            let page = self.read_stored_page(start, SHARD_COUNT, deadline).await;
             if page.unavailable_cell_count > 0 {
                 return Err(create_unavailable_error());
             }
-            matches.extend(page.clients.into_iter().filter(|client| {
-                parse_key(&client.key).is_some_and(|client_key| client_key.has_client_id(id))
-            }));
+            next = page.range.end().get_successor();
+            let contacts = page.contacts.into_iter().filter(|it| it.client_key.has_client_id(id));
+            matches
+                .extend(contacts.filter_map(|it| Some((it.client_key, it.identity?.token_name))));
         }
-        if matches.len() > 1 {
-            let describe = |client: &ClientInfo| format!("{} ({})", client.key, client.token_name);
-            return Err(ErrorCode::Conflict.with_message(format!(
-                "{} tokens have a client \"{id:.80}\"; name one by its key: {:.1000}",
-                matches.len(),
-                Vec::from_iter(matches.iter().map(describe)).join(", ")
-            )));
-        }
-        matches.pop().ok_or_else(|| {
+        let client = match &matches[..] {
+            [] => None,
+            [(client_key, _)] => read_client(*client_key).await?,
+            _ => {
+                let names =
+                    matches.iter().map(|(key, name)| format!("{} ({name})", format_key(*key)));
+                return Err(ErrorCode::Conflict.with_message(format!(
+                    "{} tokens have a client \"{id:.80}\"; name one by its key: {:.1000}",
+                    matches.len(),
+                    Vec::from_iter(names).join(", ")
+                )));
+            }
+        };
+        client.ok_or_else(|| {
             ErrorCode::NotFound.with_message(format!(
                 "no client has the ID or key \"{id:.80}\"; see `cellswarm client list`"
             ))
         })
+    }
+
+    async fn acquire_listing_permit(
+        &self,
+        deadline: Deadline,
+    ) -> Result<SemaphorePermit<'_>, CellError> {
+        let permit =
+            deadline.run("waiting for other listings", self.listing_permits.acquire()).await?;
+        Ok(permit.expect("the semaphore is never closed"))
     }
 
     /// Returns the clients from `start` on, in shards below `end_shard_index`, and the next position.
@@ -191,8 +207,7 @@ impl MqttServer {
         end_shard_index: usize,
         deadline: Deadline,
     ) -> Result<(ClientList, Option<ClientPosition>), CellError> {
-        let _permit =
-            deadline.run("waiting for other listings", self.listing_permits.acquire()).await?;
+        let _permit = self.acquire_listing_permit(deadline).await?;
         let StoredPage { range, contacts, unavailable_cell_count } =
             self.read_stored_page(start, end_shard_index, deadline).await;
         let members = self.control.get_members();
@@ -260,7 +275,7 @@ impl MqttServer {
         end_shard_index: usize,
         deadline: Deadline,
     ) -> StoredPage {
-        let timeout = get_step_timeout(deadline);
+        let timeout = (deadline.get_remaining_time() / 2).min(MAX_SCAN_TIMEOUT);
         let scan_deadline = Deadline::after(timeout);
         let mut page =
             StoredPage { range: start..=start, contacts: Vec::new(), unavailable_cell_count: 0 };
@@ -300,7 +315,8 @@ impl MqttServer {
         deadline: Deadline,
     ) -> (Vec<(ReplicaId, Vec<ConnectionReport>)>, BTreeSet<ReplicaId>) {
         let query_node = |node| async move {
-            (node, self.query_connections(node, range.clone(), get_step_timeout(deadline)).await)
+            let timeout = (deadline.get_remaining_time() * 3 / 4).min(MAX_QUERY_TIMEOUT);
+            (node, self.query_connections(node, range.clone(), timeout).await)
         };
         let mut replies = stream::iter(self.list_live_nodes())
             .map(query_node)

@@ -96,7 +96,9 @@ async function startRequest(path, options) {
   const isDuplicate = headers.has("Cell-Duplicate");
   if (ok) return { chunks, isDuplicate };
   const { error: code, message } = JSON.parse(await joinChunks(chunks));
-  throw Object.assign(new Error(`${code}: ${message}`), { code, isDuplicate });
+  // A read has no outcome, so that advice would be taken for one about the user's last message.
+  const text = options.method ? message : message.replace(/; the outcome is unknown.*/, "");
+  throw Object.assign(new Error(`${code}: ${text}`), { code, isDuplicate });
 }
 
 export async function requestText(path, options) {
@@ -136,7 +138,8 @@ function parseEvent(message) {
   const expiryTime = performance.now() + Number(getField("expires_in_ms") || Infinity);
   const fallback = getField("fallback") || getField("fallback_base64");
   const isFallback = getField("is_fallback") === "true";
-  return { token, name, time, payload, expiryTime, fallback, isFallback };
+  const causeId = getField("cause_id");
+  return { token, name, time, payload, expiryTime, fallback, isFallback, causeId };
 }
 
 /**

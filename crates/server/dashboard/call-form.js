@@ -50,10 +50,7 @@ async function sendNewMessage(cell, form) {
     storeUnansweredMessages(cell, [...earlierMessages, message]);
   } catch (error) {
     storeUnansweredMessages(cell, earlierMessages);
-    // The node's text for `unavailable` speaks of an unknown outcome, which is that of the read.
-    const text =
-      error.code === "unavailable" ? "unavailable: the cell does not answer" : error.message;
-    return [text, "The message was not sent.", true];
+    return [error.message, "The message was not sent.", true];
   }
   return sendLastMessage(cell, false);
 }

@@ -105,11 +105,18 @@ function describeExpiry({ expiryTime, fallback, isFallback, isReplaced }) {
   return fallback ? `${status}, then ${truncateText(fallback)}` : status;
 }
 
+/** The audit log has the cause if it was an operator's call. */
+function createEventName({ name, causeId }) {
+  if (!causeId) return name;
+  const href = `#${new URLSearchParams({ page: "audit", since: "36500d", cause: causeId })}`;
+  return createElement("a", { href, title: `Find the cause ${causeId} in the audit log` }, name);
+}
+
 function formatEventRow(event, hasNames) {
   const gap = event.name === GAP_EVENT ? JSON.parse(event.payload) : {};
   if (gap.expired) return [formatTime(gap.time), gap.expired, "", "expired"];
   const [time, name, payload] = event.time
-    ? [formatTime(event.time), event.name, createValue(event.payload)]
+    ? [formatTime(event.time), createEventName(event), createValue(event.payload)]
     : ["…", "", "Entries that are no longer stored"];
   return hasNames ? [time, name, payload, describeExpiry(event)] : [time, payload];
 }

@@ -494,6 +494,14 @@ test("the audit log has a call from the page, whose error does not look like a r
   await waitForText("#audit-table", "call storebed/7ok");
 });
 
+test("an event leads to the operator's call that caused it", async () => {
+  await submitField("Cell", "relay/traced");
+  await submitField("Method", "stop");
+  await openLink("power");
+  await waitForText("#audit-status", "1 action at");
+  await waitForText("#audit-table", "call stoprelay/traced");
+});
+
 test("a canary is listed with its failures, and its cells with its methods", async () => {
   const source = BED_SOURCE.replace("store(", "jam() { throw new Error('jammed'); }, store(");
   await sendRequest("PUT", "/v1/types/bed/canary?cells=bed/24*", source);
@@ -684,7 +692,7 @@ test("an unavailable cell shows its state as unknown", async () => {
   assert.equal(await page.locator("#replicas .error").count(), 3);
   await getButton("Send").click();
   await waitForText("#reply-note", "was not sent");
-  assert.doesNotMatch(await page.locator("#reply").innerText(), /unknown/);
+  assert.doesNotMatch(await page.locator("body").innerText(), /outcome is unknown/);
   await page.setViewportSize({ width: 375, height: 600 });
   await page.locator("#logs").scrollIntoViewIfNeeded();
   await waitForScroll(50);

@@ -35,6 +35,14 @@ pub struct FrameDecoder {
     pub close_code: Option<CloseCode>,
 }
 
+fn apply_mask(payload: &mut [u8], mask: [u8; 4]) {
+    let (words, remainder) = payload.as_chunks_mut();
+    for word in words {
+        *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
+    }
+    remainder.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+}
+
 impl FrameDecoder {
     /// Moves the message bytes in `input` to its start, and returns their number.
     pub fn decode_in_place(&mut self, input: &mut [u8]) -> usize {
@@ -50,8 +58,7 @@ impl FrameDecoder {
             };
             let length = frame.remaining_bytes.min((input.len() - position) as u64) as usize;
             let payload = position..position + length;
-            let masks = frame.mask.into_iter().cycle();
-            input[payload.clone()].iter_mut().zip(masks).for_each(|(byte, mask)| *byte ^= mask);
+            apply_mask(&mut input[payload.clone()], frame.mask);
             frame.mask.rotate_left(length % 4);
             frame.remaining_bytes -= length as u64;
             position += length;
