@@ -71,6 +71,7 @@ def test_reports_the_clients_of_a_silent_and_of_a_failed_node(swarm, connect_raw
     if states != ["lost"]:
         assert states in (["unknown"], [])
         assert not result["is_complete"]
+        assert not states or result["unreachable_nodes"] == ["node-1"]
     swarm.kill_nodes(swarm.nodes[:1])
     wait_until(lambda: swarm.run_command("client list")["is_complete"])
     assert list_states(swarm) == {"sensor": "lost"}

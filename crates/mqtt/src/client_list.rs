@@ -25,7 +25,7 @@ const MIN_FULL_PAGE_LENGTH: usize = 2000;
 const MAX_CONCURRENT_QUERIES: usize = 64;
 /// Each page of a zone that is cut off takes this long.
 const MAX_SCAN_TIMEOUT: Duration = Duration::from_secs(2);
-/// The replies have a low priority, and share this node's link.
+/// The replies of all nodes share this node's link.
 const MAX_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_CONCURRENT_PAGES: usize = 2;
 

@@ -152,13 +152,12 @@ impl MqttServer {
         request: PeerRequest,
         timeout: Duration,
     ) -> Result<T, CellError> {
+        // An operator waits for a listing, which took 5 s longer at the background's share of a link.
+        let is_listing = matches!(request, PeerRequest::ListConnections(_));
+        let priority = if is_listing { Priority::Live } else { Priority::Background };
         let (service, request) = (ServiceId::Mqtt as u8, encode_value(&request));
         decode_value(
-            &self
-                .control
-                .node()
-                .call_peer(peer, service, Priority::Background, request, timeout)
-                .await?,
+            &self.control.node().call_peer(peer, service, priority, request, timeout).await?,
         )
     }
 

@@ -1,0 +1,54 @@
+# The audit log
+
+## Problem
+
+Nothing recorded who had deployed, deleted or dosed. The log must be replicated and bounded, must not stop the operator of a room that is cut
+off, must hold no secret, and must cost the 400,000 readings a second nothing.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Which calls? | Those of every `admin` token | `bench`, `dev` and most tests send their load with one. It would double their commits and evict everything else. |
+| | The same, with a rate limit | The first calls of each run would still wait for a second commit, and a burst of real doses would have holes |
+| | **Those of the command line and the dashboard, and of tokens with `--audit`** | The first two need no setup. The flag makes it binding, also for MQTT. |
+| When is the entry written? | After the action | A node that dies in between leaves a dose without an entry. The client's retry is then only a duplicate. |
+| | **Before it, and again with the outcome** | One more commit of latency. The second write is not awaited. |
+| Without a majority? | Refuse the action | A cut-off room could not stop a pump |
+| | A log cell in each zone | Helps no minority without zones. A dark room hides its entries from every reader, and a renamed zone loses them. |
+| | **The node's own disk, until the cell answers** | Readers also ask the live nodes for their queues. An entry is lost only if its node's disk is lost during the outage. |
+| How does it get there? | A send from the target cell | Most actions have no cell, system cells run no code, and the target's outbox would fill in an outage |
+| | **`Transact` without conditions** | The key has the time and a random number, so a repeat changes nothing |
+| Bound | The writer trims after `state_too_large` | 2 MiB in each cell, on boards that have 3 MiB to spare, and two more round trips |
+| | **The cell evicts in the same write** | 4 cells of 512 KiB |
+| Who is evicted? | The oldest entry | Any token could erase the log with 20,000 calls, and so would one `call --all` |
+| | **The oldest of the largest group**, which is a token's per-cell actions or its others | |
+| How is a route audited? | A call in each handler | A new route would be missed |
+| | **In the extractor of the caller, unless the route is exempt** | A table only gives the names |
+
+Keys are in the order of swarm time, because an operator can set calendar time back. `--since` ends its scan only where both clocks agree.
+
+A call's entry has the cause ID that `track_cause` gives its request. So an audited call is tracked even in a type that reads no causes, and its events name the entry.
+
+The first version showed the retry of a dose as a second `ok`. A screenshot of the dashboard's test showed two doses where one had run, so a retry is now `duplicate`.
+
+## Measurements
+
+`tests/regressions/benchmark_devices.py`: 7 nodes on six cores of one machine, the debug profile, its own disk, three runs each. The limit is one `tbf` of
+10 Mbit/s for all traffic.
+
+| | No limit | 10 Mbit/s |
+| --- | --- | --- |
+| Median HTTP call; audited | 2.4 to 4.4 ms (the first run creates the cells); 5.2 to 5.5 ms | |
+| `audit` of 16 entries | 0.02 s | |
+| The newest 1,000 of a full log | 0.03 s | 0.4 s |
+| `--cause`, which reads the whole log | 0.12 s | 1.8 s |
+| All 21,167 entries | 0.4 to 0.5 s | 8.0 to 10.3 s |
+
+## Open
+
+- The overflow of a node's queue, and an action while its disk also fails, have no test.
+- An MQTT publish has no outcome in the log, because its result arrives in the connection's own queue of calls.
+- A backup omits the log, and no sink can stream it.
