@@ -49,6 +49,8 @@ today's.
 - [Interface differences](interface-differences.md): text payloads, expired events in a replay, and the Mosquitto bridge.
 - [MQTT publishers](mqtt-publishers.md): resends, wills and takeovers.
 - [The order of PUBACKs](acknowledgement-order.md): when one may pass a slow publish.
+- [Client list](client-list.md): a device's last contact, its deletion, and the reset of a sequence.
+- [WebSocket](websocket.md): frames without buffers.
 - [Floating addresses](floating-addresses.md): one broker address that survives its board.
 - [TLS](tls.md): certificates without an outside authority.
 - [Tokens](tokens.md): one token per device.
@@ -60,6 +62,8 @@ today's.
 - [Undo and state versions](undo-and-state-versions.md): putting one cell back, and migrating it once on every site.
 - [Canaries](canaries.md): which cells run one, its rollback, and the deletion of modules.
 - [Upgrades](upgrades.md): the last full restart, and the cluster version.
+- [Audit log](audit-log.md): which calls are audited, outages and eviction.
+- [Dashboard](dashboard.md): its lists, and ten faults of 0.5.0.
 - [Reboot](reboot.md): restarting a site without an outage.
 - [Status](status.md): counting cells without a quorum.
 
@@ -115,6 +119,7 @@ today's.
 - [Wake-ups and copies](wake-ups-and-copies.md): what a board sends, the length of its pause, and early copies of requests.
 - [The company](company.md): why 2,000 cells per board collapsed after a strip loss or a reboot.
 - [A bad hour](bad-hour.md): why messages are late beside degraded boards and after outages.
+- [The cost of a takeover](takeover-cost.md): 2,000 cells at once, and a preload that failed.
 - [Heals and blackouts](heals-and-blackouts.md): what the last cells waited for.
 - [Late messages](late-messages.md): why messages of target B are late.
 - [Interface timings](interface-timings.md): every interface against 0.5.0, and the peers.
