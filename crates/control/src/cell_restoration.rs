@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use cellswarm_api::{DeploymentInfo, StateRestorationQuery};
 use cellswarm_types::{
-    CellError, CellName, DeploymentNumber, FOREIGN_DEPLOYMENT, Operation, StateRestoration,
+    CellError, CellName, DeploymentNumber, ErrorCode, FOREIGN_DEPLOYMENT, Operation,
+    StateRestoration,
 };
 
 use crate::{Control, Deadline};
@@ -20,6 +21,14 @@ impl Control {
             catalog.check_no_restore()?;
             let stable = catalog.get_current_deployment(cell.type_name())?;
             let current = catalog.get_cell_deployment(cell)?;
+            if query.state_version > current.state_version && !query.force {
+                return Err(ErrorCode::Conflict.with_message(format!(
+                    "the backup of cell {cell} has stateVersion {}, but deployment {} has \
+                     stateVersion {} and would misread it; deploy the later code first, or use \
+                     --force (?force=true)",
+                    query.state_version, current.deployment, current.state_version
+                )));
+            }
             Ok(Operation::RestoreState(Box::new(StateRestoration {
                 state: state.clone(),
                 state_deployment: renumber_state_deployment(query, stable, current),

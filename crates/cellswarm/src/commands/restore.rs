@@ -33,7 +33,8 @@ pub struct Arguments {
     /// Only put the state of the matching cells back, in a running swarm; repeatable
     #[arg(long = "cell", value_name = "PATTERN", conflicts_with_all = ["min_generation", "keep_tokens"])]
     patterns: Vec<CellPattern>,
-    /// With --cell: restore a cell although its one-shot timers or sends are pending
+    /// With --cell: restore a cell although its one-shot timers or sends are pending, or its
+    /// code has a lower stateVersion than the backup
     #[arg(long, requires = "patterns")]
     force: bool,
     #[command(flatten)]
