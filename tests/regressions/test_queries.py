@@ -10,7 +10,10 @@ from contextlib import contextmanager
 from urllib.parse import urlencode
 
 import pytest
+from fault_swarm import cut_links
+from known_issues import check_known_issue, known_issue
 from support import wait_until
+from upgrades.boards import Boards
 
 BED_SOURCE = """
 export default {
@@ -163,3 +166,47 @@ def test_cut_off_zone_makes_the_result_incomplete(start_swarm):
     with swarm.isolate_nodes(nodes["zone-1"]):
         own_levels = {cell: 1 for cell in levels if "zone-2" in cell}
         wait_until(lambda: query_levels(swarm, nodes["zone-2"][0]) == (own_levels, 0, False))
+
+
+def list_zone_nodes(swarm, zone):
+    return [node for node in swarm.nodes if node["zone"] == zone]
+
+
+def test_cells_that_move_between_the_scans_of_two_zones_are_found(start_swarm):
+    swarm = start_swarm(node_count=15, zone_count=3)
+    swarm.run_command("placement add beds --force --cell bed/* --zone zone-1")
+    levels = create_beds(swarm, range(8))
+    ingress = list_zone_nodes(swarm, "zone-3")[0]
+    other = swarm.select_node(list_zone_nodes(swarm, "zone-2")[0])
+    wait_until(lambda: query_levels(swarm, ingress) == (levels, 0, True))
+
+    def has_left_zone(cell):
+        return all(node["zone"] == "zone-2" for node in swarm.list_replicas(cell))
+
+    with ThreadPoolExecutor(1) as pool:
+        # The new replicas' nodes are scanned at once, and the old ones after the move.
+        with cut_links([ingress], list_zone_nodes(swarm, "zone-1"), is_one_way=True):
+            query = pool.submit(query_levels, swarm, ingress, headers={"Cell-Timeout-Ms": "60000"})
+            other.run_command("placement add beds --force --cell bed/* --zone zone-2")
+            wait_until(lambda: all(map(has_left_zone, levels)))
+        assert query.result() == (levels, 0, True)
+
+
+@known_issue("is_complete assumes that every cell is spread as the current placement would")
+def test_strip_with_all_replicas_of_unmoved_cells_makes_the_result_incomplete(start_swarm):
+    swarm = start_swarm(node_count=15, zone_count=3)
+    boards, strip = Boards(swarm), list_zone_nodes(swarm, "zone-1")
+    for node in strip:
+        node["command"][node["command"].index("--power") + 1] = "common-strip"
+    boards.restart_nodes(strip)
+    boards.wait_until_ready(strip)
+    swarm.run_command("placement add beds --force --cell bed/* --zone zone-1")
+    levels, ingress = create_beds(swarm, range(4)), list_zone_nodes(swarm, "zone-3")[0]
+    wait_until(lambda: query_levels(swarm, ingress) == (levels, 0, True))
+    prediction = "status --without-power common-strip"
+    wait_until(lambda: swarm.run_command(prediction)["unavailable"] == len(levels))
+
+    swarm.kill_nodes(strip)
+    wait_until(lambda: query_levels(swarm, ingress) == ({}, 0, False))
+    swarm.select_node(ingress).run_command("placement remove beds --timeout 30")
+    check_known_issue(not query_levels(swarm, ingress)[2], "a complete result lacks every cell")

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cellswarm_protocol::query::{
-    BallotClaim, Confirmation, ReadLimits, ReadProgress, ReadResult, ScannedReplica, StateSelector,
+    BallotClaim, Confirmation, ReadLimits, ReadProgress, ReadResult, RecentRemovals,
+    ScannedReplica, StateSelector,
 };
 use cellswarm_protocol::{Environment, Protocol};
 use cellswarm_types::{CellError, CellId, CellName, ReplicaId};
@@ -30,6 +31,13 @@ impl NodeHandle {
             replicas.into_iter().for_each(&mut visit);
         }
         Ok(())
+    }
+
+    pub async fn list_removals(&self, max_age: Duration) -> Result<RecentRemovals, CellError> {
+        self.run_query_step(move |protocol, environment| {
+            protocol.list_removals(environment, max_age)
+        })
+        .await
     }
 
     /// Reads hosted `cells`, which are in order of ID, for at most `timeout`. Must not be cancelled.

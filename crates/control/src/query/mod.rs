@@ -3,14 +3,15 @@
 //! # Invariant
 //!
 //! Each cell of a page that some member has reported is confirmed by its host, read through a quorum,
-//! or counted as unavailable. A cell that no member reports has a majority among the members that did
-//! not reply, and the page is incomplete if they could be one.
+//! or counted as unavailable. A member also reports the replicas that it has removed since the start
+//! of the query. So a cell that no member reports has a majority among the members that did not
+//! reply, and the page is incomplete if they could be one.
 
 mod page;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellswarm_api::{CellStateQuery, QueryPage};
 use cellswarm_membership::{Member, Mode, normalize_label};
@@ -40,8 +41,10 @@ const MAX_PACED_MATCHES: usize = 50;
 const MAX_CONCURRENT_READS: usize = 64;
 
 /// What the first round has shown of each member that replied.
-#[derive(Default)]
 struct Coverage {
+    start_time: Instant,
+    /// The members that may have removed a selected replica since `start_time`.
+    changed_members: BTreeSet<ReplicaId>,
     /// By member, and then by the host that has reported the cells.
     hosted_digests: BTreeMap<ReplicaId, Digests>,
     /// By member, and then by the host that it presumes.
@@ -53,7 +56,8 @@ impl Coverage {
     fn list_uncovered_members(&self) -> Vec<ReplicaId> {
         let is_uncovered = |(member, followed): &(&ReplicaId, &Digests)| {
             let get_hosted = |host| self.hosted_digests.get(member)?.get(host);
-            followed.iter().any(|(host, digest)| get_hosted(host) != Some(digest))
+            self.changed_members.contains(member)
+                || followed.iter().any(|(host, digest)| get_hosted(host) != Some(digest))
         };
         self.followed_digests.iter().filter(is_uncovered).map(|(&member, _)| member).collect()
     }
@@ -134,7 +138,13 @@ impl Control {
         let start_interval = (REPORT_DURATION
             + MATCH_DURATION * survey.limits.match_count.min(MAX_PACED_MATCHES) as u32)
             .min(timeout / 8 / members.len().max(1) as u32);
-        let mut coverage = Coverage::default();
+        let (changed_members, hosted_digests, followed_digests) = Default::default();
+        let mut coverage = Coverage {
+            start_time: Instant::now(),
+            changed_members,
+            hosted_digests,
+            followed_digests,
+        };
         let mut replies = self.survey_members(members, survey, start_interval, create_deadline);
         while let Some((member, reply)) = replies.next().await {
             let report = match reply {
@@ -151,6 +161,9 @@ impl Control {
             for (follower, digest) in report.hosted_digests {
                 coverage.hosted_digests.entry(follower).or_default().insert(member, digest);
             }
+            if report.removal_age <= coverage.start_time.elapsed() {
+                coverage.changed_members.insert(member);
+            }
             coverage.followed_digests.insert(member, report.followed_digests);
         }
         Ok(coverage)
@@ -166,20 +179,30 @@ impl Control {
     ) -> BTreeSet<ReplicaId> {
         let deadline = Deadline::after(deadline.get_remaining_time() / 2);
         let (coverage, last_cell) = (&coverage, page.last_cell);
+        let max_removal_age = coverage.start_time.elapsed() + deadline.get_remaining_time();
         let calls = stream::iter(coverage.list_uncovered_members()).map(|member| async move {
             let hosted_digests = coverage.hosted_digests.get(&member).cloned().unwrap_or_default();
             let selection = survey.selection.clone();
-            let request = FollowerSurvey { selection, last_cell, hosted_digests };
-            (member, self.call_live_member(member, &request, Priority::Live, deadline).await)
+            let request = FollowerSurvey { selection, last_cell, hosted_digests, max_removal_age };
+            let reply = self.call_live_member(member, &request, Priority::Live, deadline).await;
+            (member, reply, coverage.start_time.elapsed().min(max_removal_age))
         });
         let mut replied_members = BTreeSet::from_iter(coverage.followed_digests.keys().copied());
         let mut replies = calls.buffer_unordered(MAX_CONCURRENT_MEMBER_CALLS);
         let mut hosted_cells = BTreeMap::<ReplicaId, Vec<CellId>>::new();
-        while let Some((member, reply)) = replies.next().await {
-            let Ok(report) = reply else {
+        while let Some((member, reply, query_age)) = replies.next().await {
+            let Ok(mut report) = reply else {
                 replied_members.remove(&member);
                 continue;
             };
+            if report.removals.covered_age < query_age {
+                replied_members.remove(&member);
+            }
+            for replica in report.removals.replicas {
+                if replica.age <= query_age {
+                    report.cells.entry(replica.proposer).or_default().push(replica.name);
+                }
+            }
             page.truncate_after(report.last_cell);
             let mut new_hosts = Vec::from_iter(report.cells.keys().copied());
             new_hosts.retain(|host| {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellswarm_protocol::query::{
-    BallotClaim, CellSetDigest, Confirmation, ReadLimits, ReadResult, Reading, ScannedReplica,
-    SelectedValue, StateSelector,
+    BallotClaim, CellSetDigest, Confirmation, ReadLimits, ReadResult, Reading, RecentRemovals,
+    ScannedReplica, SelectedValue, StateSelector,
 };
 use cellswarm_types::{
     CellError, CellId, CellName, CellPattern, ErrorCode, Priority, ReplicaId, Version,
@@ -50,6 +50,12 @@ pub(super) struct CellSelection {
     pub first_cell: CellId,
 }
 
+impl CellSelection {
+    fn contains_cell(&self, name: &CellName) -> bool {
+        self.pattern.matches_cell(name) && self.limits.covers_cell(name)
+    }
+}
+
 /// Asks a member to read the selected cells that it hosts.
 #[derive(Serialize, Deserialize)]
 pub(super) struct StateSurvey {
@@ -77,6 +83,8 @@ pub(super) struct StateReport {
     pub hosted_digests: Digests,
     /// All cells, by their presumed host, which may be this member.
     pub followed_digests: Digests,
+    /// The member has removed no selected replica for this long before the end of its scan.
+    pub removal_age: Duration,
 }
 
 /// Asks a member to vote on the ballots of the caller.
@@ -96,6 +104,8 @@ pub(super) struct FollowerSurvey {
     pub last_cell: CellId,
     /// What each host has reported for this member.
     pub hosted_digests: Digests,
+    /// The age of the query when the reply is due.
+    pub max_removal_age: Duration,
 }
 
 impl PeerService for FollowerSurvey {
@@ -109,6 +119,7 @@ pub(super) struct FollowerReport {
     pub cells: BTreeMap<ReplicaId, Vec<CellName>>,
     /// If set, the report says nothing about the cells after this one.
     pub last_cell: Option<CellId>,
+    pub removals: RecentRemovals,
 }
 
 /// Asks a host for the sorted cells that its [`StateReport`] has accounted for.
@@ -141,17 +152,24 @@ impl Control {
         });
     }
 
+    /// Returns the selected replicas that were removed before the end of the scan.
     async fn scan_selection(
         &self,
-        CellSelection { pattern, limits, first_cell }: &CellSelection,
+        selection: &CellSelection,
+        max_removal_age: Duration,
         mut visit: impl FnMut(ScannedReplica),
-    ) -> Result<(), CellError> {
-        let scan = self.node.scan_replicas(*first_cell, |replica| {
-            if pattern.matches_cell(&replica.name) && limits.covers_cell(&replica.name) {
+    ) -> Result<RecentRemovals, CellError> {
+        let scan = self.node.scan_replicas(selection.first_cell, |replica| {
+            if selection.contains_cell(&replica.name) {
                 visit(replica);
             }
         });
-        scan.await
+        scan.await?;
+        let mut removals = self.node.list_removals(max_removal_age).await?;
+        removals.replicas.retain(|replica| {
+            replica.name.id() >= selection.first_cell && selection.contains_cell(&replica.name)
+        });
+        Ok(removals)
     }
 
     async fn handle_state_survey(
@@ -168,7 +186,7 @@ impl Control {
             )));
         };
         let (mut report, mut cells) = (StateReport::default(), Vec::<CellName>::new());
-        let scan = self.scan_selection(&selection, |replica| {
+        let scan = self.scan_selection(&selection, Duration::MAX, |replica| {
             report.followed_digests.entry(replica.proposer).or_default().add_cell(replica.cell);
             if !replica.is_host {
                 return;
@@ -181,7 +199,9 @@ impl Control {
                 None => cells.push(replica.name),
             }
         });
-        scan.await?;
+        let RecentRemovals { replicas, covered_age } = scan.await?;
+        report.removal_age = replicas.first().map_or(covered_age, |replica| replica.age);
+        drop(replicas);
         let mut hosted_cells = Vec::from_iter(cells.iter().map(CellName::id));
         let read_timeout = read_deadline.get_remaining_time();
         let ReadResult { readings, unread_cells, last_cell } =
@@ -229,14 +249,16 @@ impl Control {
     async fn handle_follower_survey(
         self: Arc<Self>,
         _caller: ReplicaId,
-        FollowerSurvey { selection, last_cell, hosted_digests }: FollowerSurvey,
+        FollowerSurvey { selection, last_cell, hosted_digests, max_removal_age }: FollowerSurvey,
     ) -> Result<FollowerReport, CellError> {
         let _slot = self.surveys.slots.acquire().await;
         let (mut report, mut digests) = (FollowerReport::default(), Digests::new());
         let (mut name_count, mut last_listed_cell) = (0, None);
         // A cell that this member hosts by now is listed too, because it may have followed it before.
-        let scan =
-            self.scan_selection(&selection, |ScannedReplica { cell, name, proposer, .. }| {
+        let scan = self.scan_selection(
+            &selection,
+            max_removal_age,
+            |ScannedReplica { cell, name, proposer, .. }| {
                 digests.entry(proposer).or_default().add_cell(cell);
                 if cell <= last_cell && name_count < MAX_FOLLOWED_CELLS {
                     report.cells.entry(proposer).or_default().push(name);
@@ -244,8 +266,9 @@ impl Control {
                 } else if cell <= last_cell {
                     report.last_cell = last_listed_cell;
                 }
-            });
-        scan.await?;
+            },
+        );
+        report.removals = scan.await?;
         report.cells.retain(|host, _| digests.get(host) != hosted_digests.get(host));
         // The limit matters only if the omitted cells may be among those that no host has.
         report.last_cell.take_if(|_| {

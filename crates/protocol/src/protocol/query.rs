@@ -1,17 +1,29 @@
 //! The steps of a query across cells, in the order in which a node takes them.
 
+use std::time::Duration;
+
 use cellswarm_types::{CellId, CellName, ReplicaId};
 
 use super::{Components, Protocol};
 use crate::Environment;
 use crate::query::{
-    BallotClaim, Confirmation, ReadLimits, ReadProgress, ReadResult, ScannedReplica, StateSelector,
+    BallotClaim, Confirmation, ReadLimits, ReadProgress, ReadResult, RecentRemovals,
+    ScannedReplica, StateSelector,
 };
 
 impl Protocol {
     /// Returns some replicas from `start` on, in order of ID, and the start of the next step.
     pub fn scan_replicas(&self, start: CellId) -> (Vec<ScannedReplica>, Option<CellId>) {
         self.components.replicas.scan_replicas(start)
+    }
+
+    pub fn list_removals(
+        &mut self,
+        environment: &mut dyn Environment,
+        max_age: Duration,
+    ) -> RecentRemovals {
+        let (Components { replicas, .. }, context) = &mut self.split(environment);
+        replicas.removals.list_removals(context.now, max_age)
     }
 
     /// `cells` is in order of ID, and `read_id` is unique. [`Self::finish_state_read`] must follow.

@@ -12,11 +12,14 @@
 
 mod confirmation;
 mod reader;
+mod removals;
 mod scan;
 mod selector;
 
 pub use confirmation::{BallotClaim, Confirmation, Reading};
 pub(crate) use reader::StateReader;
 pub use reader::{ReadLimits, ReadProgress, ReadResult};
+pub(crate) use removals::RemovalLog;
+pub use removals::{RecentRemovals, RemovedReplica};
 pub use scan::{CellSetDigest, ScannedReplica};
 pub use selector::{MAX_SELECTED_BYTES, SelectedValue, StateSelector};

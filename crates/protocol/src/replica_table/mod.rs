@@ -32,6 +32,7 @@ use crate::host::Host;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::packing::{PackedReplica, PackedTable, PackedTimers};
 use crate::proxy::RequestBatch;
+use crate::query::RemovalLog;
 use crate::record::Record;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
 use crate::run_forecast::RunForecast;
@@ -124,6 +125,7 @@ impl Entry {
 pub(crate) struct ReplicaTable {
     entries: CellMap<Box<Entry>>,
     tombstones: FxHashMap<CellId, Config>,
+    pub removals: RemovalLog,
     packed: PackedTable,
     packed_timers: PackedTimers,
     /// True if a replica has been packed since the last `release_memory`.
@@ -252,6 +254,7 @@ impl ReplicaTable {
         entry.report_release(context);
         entry.account_for_memory(context);
         if let Some(config) = tombstone {
+            self.removals.record_removal(context.now, entry.replica.record.header());
             self.remove_entry(cell);
             context
                 .environment
