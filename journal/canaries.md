@@ -60,7 +60,7 @@ If that statement is false, keys that it did not write are converted twice.
 ## Open
 
 - The cost for a type without a canary, one atomic increment and a few comparisons in each run, was not measured.
-- No test deletes a module that 0.5.0 has stored, undoes the removal of a type during a deletion, or runs `recover` during a canary.
+- No test undoes the removal of a type during a deletion, or runs `recover` during a canary.
 - A canary that raises `stateVersion` is not undone by one command. That needs a hook in the later module that converts back.
 - `errors --deployment` filters in the command line, so it reads every failing cell of the type.
 - `apply` does not order a canary by its sends, and does not count it in the catalog's size together with the other changes.

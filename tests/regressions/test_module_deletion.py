@@ -1,13 +1,14 @@
 """The deletion of modules that no retained deployment has."""
 
 import hashlib
+import os
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support import wait_until
-from upgrades.boards import repeat_in_thread
+from upgrades.boards import CURRENT_RELEASE, Boards, repeat_in_thread
 
 RETAINED_COUNT = 10
 
@@ -106,3 +107,36 @@ def test_deployments_during_the_deletion_of_their_modules_are_durable(start_swar
     print("deleted chunks:", [count_deletions(swarm, release) for release in releases])
     for release in releases:
         assert_release_is_durable(swarm, f"app-{release}", release)
+
+
+def test_modules_and_backups_of_0_5_0(start_swarm, monkeypatch):
+    with monkeypatch.context() as patch:
+        for module in ["dev_cluster", "support"]:
+            patch.setattr(f"{module}.BINARY", os.environ["CELLSWARM_0_5_0_BINARY"])
+        swarm = start_swarm()
+        for release in range(RETAINED_COUNT + 1):
+            deploy_release(swarm, "app", release)
+        assert swarm.call_method("app/old", "get") == RETAINED_COUNT
+        swarm.run_command("backup", swarm.directory / "site.backup")
+    boards = Boards(swarm)
+    boards.install_release(swarm.nodes, CURRENT_RELEASE)
+    boards.run_reboot("--together")
+
+    # This releases module 1. Module 0 has expired before the upgrade.
+    swarm.deploy_source("app", "export default { get: () => 'canary' };", "--cells app/new")
+    wait_until(lambda: count_deletions(swarm, 0) >= 2 and count_deletions(swarm, 1) >= 2)
+    assert not any(count_deletions(swarm, release) for release in range(2, RETAINED_COUNT + 1))
+    assert [swarm.call_method(f"app/{name}", "get") for name in ["old", "new"]] == [10, "canary"]
+    swarm.run_command("deployment rollback --type app")
+    assert_release_is_durable(swarm, "app", RETAINED_COUNT)
+    swarm.run_command("deployment rollback --type app --to 5")
+    assert [swarm.call_method(f"app/{name}", "get") for name in ["old", "new"]] == [4, 4]
+    deploy_release(swarm, "app", 0)
+    assert_release_is_durable(swarm, "app", 0)
+
+    destination = start_swarm()
+    deploy_release(destination, "app", 100)
+    destination.deploy_source("app", create_source(101), "--percent 100")
+    destination.run_command("restore", swarm.directory / "site.backup")
+    assert destination.call_method("app/old", "get") == RETAINED_COUNT
+    assert_release_is_durable(destination, "app", RETAINED_COUNT)

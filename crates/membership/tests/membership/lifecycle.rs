@@ -154,6 +154,24 @@ fn heals_a_partition_that_outlasts_every_timeout() {
 }
 
 #[test]
+fn heals_a_partition_whose_sides_have_deleted_each_other() {
+    let mut network = Network::new_converged(16, 7);
+    network.is_link_up = |from, to| (6..16).contains(&from) == (6..16).contains(&to);
+    // The new members make the smaller side a majority too.
+    for index in 16..26 {
+        network.add_node(&format!("node-{index}"));
+    }
+    network.run_for(15 * SECOND);
+    network.kill_node(0); // The only join address.
+    network.run_for(2 * GRACE_PERIOD);
+    network.swarm_time_offset += MONTH_MS;
+    network.run_for(SECOND);
+    assert_eq!([1, 6].map(|index| network.get_view(index).list_members().count()), [15, 10]);
+    network.is_link_up = |_, _| true;
+    network.wait_until_converged(5 * SECOND);
+}
+
+#[test]
 fn minority_keeps_its_members_beyond_the_retention() {
     let mut network = Network::new_converged(16, 7);
     network.is_link_up = |from, to| from % 3 == to % 3;
