@@ -48,7 +48,7 @@ impl ReplicaTable {
         &mut self.packed
     }
 
-    /// More records with timers or sends stay awake than idle ones, so that their campaigns start at once.
+    /// More records with timers or sends stay awake than idle ones, so that their campaigns need no sweep.
     pub(super) fn restore_record(&mut self, header: RecordHeader, awake_count: usize) {
         let factor = if header.status.is_idle() { 1 } else { RESTORED_PENDING_FACTOR };
         let is_packed = header.is_dormant() || self.entries.len() >= factor * awake_count;

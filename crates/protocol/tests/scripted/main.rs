@@ -2,6 +2,7 @@
 
 mod backup;
 mod batching;
+mod blackout_timers;
 mod calendar;
 mod cluster;
 mod consumers;

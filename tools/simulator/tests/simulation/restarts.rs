@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellswarm_checker::{NodeIndex, Operation};
-use cellswarm_simulator::{Crash, LinkFault, Parameters, Simulation};
+use cellswarm_simulator::{Crash, LinkFault, LinkState, Parameters, Simulation};
 
 use crate::script::*;
 
@@ -67,6 +67,31 @@ fn node_does_not_repeat_the_wait_of_an_earlier_one_after_a_blackout() {
         simulation.crash_node(node, Crash::PowerLoss);
         simulation.run_for(5 * SECOND);
     }
+}
+
+/// The peers that answer are no witnesses, so they may lack the evidence of a rollback.
+#[test]
+fn node_waits_for_silent_witnesses_that_other_peers_find_alive() {
+    const WITNESS_COUNT: usize = 32;
+    let mut simulation = Simulation::new(create_parameters(WITNESS_COUNT + 16));
+    simulation.run_for(30 * SECOND);
+    let get_replica_id =
+        |node| simulation.get_membership(node).get_local_member().profile.replica.0;
+    let mut witnesses = simulation.list_other_nodes(&[0]);
+    witnesses.sort_by_key(|&node| {
+        let distance = get_replica_id(node).wrapping_sub(get_replica_id(0));
+        distance.min(distance.wrapping_neg())
+    });
+    witnesses.truncate(WITNESS_COUNT);
+    simulation.crash_node(0, Crash::PowerLoss);
+    simulation.set_links(&[0], &witnesses, LinkState::Dropping);
+    simulation.start_node(0);
+    assert!(simulation.run_until(30 * SECOND, |simulation| {
+        !simulation.get_membership(0).list_live_peers().is_empty()
+    }));
+    let is_verified = |simulation: &Simulation| simulation.is_disk_verified(0);
+    assert!(!simulation.run_until(2 * SECOND, is_verified), "the check took under 2 s");
+    assert!(simulation.run_until(SECOND, is_verified), "the check takes over 3 s");
 }
 
 /// Nothing shows that the failed witness has no evidence, so the check takes its whole 2.4 s. With the
