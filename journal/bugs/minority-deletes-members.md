@@ -34,3 +34,4 @@ One pass over the members that are down, for each acknowledgement with another d
 
 `minority_keeps_its_members_beyond_the_retention` and `returning_node_deletes_the_members_that_the_swarm_has_deleted` in the membership suite.
 `heals_a_partition_that_outlasts_every_timeout` had required the bug. It now has a majority that deletes, and a minority that does not.
+A second reader found that it no longer needed the deleted members' addresses, and added `heals_a_partition_whose_sides_have_deleted_each_other`.
