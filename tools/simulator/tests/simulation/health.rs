@@ -613,8 +613,8 @@ fn slower_board_sheds_some_cells_without_oscillation() {
     let hosted_count = site.count_hosted_cells(3);
     assert!((1..initial_count).contains(&hosted_count), "{hosted_count} of {initial_count} cells");
     let move_count = (site.count_activations() - activation_count) as usize;
-    assert!(move_count < 3 * initial_count / 2, "{move_count} moves of {initial_count} cells");
-    assert_p99_latency(&site.simulation, &interval);
+    assert_eq!(move_count, initial_count - hosted_count, "a cell has moved twice");
+    site.assert_load_held(&interval);
     site.finish_run(&[]);
 }
 
