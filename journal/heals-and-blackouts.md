@@ -20,6 +20,9 @@ Each row of runs had its own VMs. The changes within a row were not timed separa
 | c4a88e2 | 10 | 1.83; 2.85; 3.98 | 1.30; 4.14; 5.50 |
 | With 1 to 4 below | 13 | 1.30; 2.63; 3.71 | 1.33; 3.62; 4.64 |
 | With 5 and 6 too | 12 | 1.62; 2.61; 3.60 | 1.48; 3.80; 5.67 |
+| All nine, profile-guided and without tracing | 12 | 1.38; 2.56; 3.93 | 1.20; 3.67; 5.05 and 1.29; 3.76; 5.55 |
+
+The last row is 00d43145 with [cheaper takeovers](takeover-cost.md) and the shorter path for a quiet cell's proposal. Its VMs had 7 to 9% steal time, and up to 40% on one.
 
 ## Causes
 
@@ -33,9 +36,21 @@ Each row of runs had its own VMs. The changes within a row were not timed separa
 | 6 | Each board made about 200 operations on session records, all at 64 hosts, whose queues reached 0.6 s. | A sweep read each client twice, and a conflict was verified although nothing depended on it. Sweeps and verifications without a will or persistent session wait for 3 to 6 s. | 17 scans per board in the 3 s after the heal instead of 110 |
 | 7 | A board in its rollback check got 800 pings in its first half second, which took half of its quota. | Peers ping it every 400 ms, and it announces the end of the check. | |
 | 8 | MQTT's reads that confirm the catalog counted as anonymous calls. Those of clients then waited 1.1 s behind them, and publishes 0.6 s. | Each counts toward its device. | |
-| 9 | A board that has just started gets 1,500 to 3,400 pre-votes for 250 cells. | One confirmation of a failure for all cells of a host | |
+| 9 | A board that has just started gets 1,500 to 3,400 pre-votes for 250 cells. | [One confirmation](takeover-cost.md) of a failure for all cells of a host | |
 
 A board that had started early and was four times slower had once taken 240 devices. A board above 70% utilization now takes no more than it had. That has only a unit test, and no run had such a board again.
+
+## What stands in the way
+
+**Both targets are missed, and the blackout's worst figure still exceeds 5 s.**
+
+- **The blackout.** The two or three cells above 5 s had a majority from 28.1 to 28.5 s, lost it with the strip at 30 s, and regained it through a board in its rollback check. The report adds both periods.
+  The longest single periods took 4.5 and 4.98 s: 0.25 s to boot, 2.4 to 2.7 s for the check, and the rest for elections on the saturated new board. The check cannot end sooner when a witness has just failed.
+  Cells whose majority returned before 27.5 s took at most 2.98 and 3.61 s. `known_issue_returning_majority_waits_for_a_witness_that_has_just_failed` shows the wait.
+- **The heal.** The last calls wait in the queue of an ingress that is at its quota for about 3 s, because it has many devices or a slow VM. Only less CPU time per reconnected device and per resumed call would shorten that.
+
+In the last row, the check of relay commands counted 1 of 4,143 as skipped in one blackout, and 2 of 3,444 in the heal. Earlier runs had none. **This was not traced.** A subscription that is acknowledged while its cell
+is unavailable starts at the cell's later value, and the check ignores that retained value, which could explain it.
 
 ## What failed
 
@@ -49,10 +64,20 @@ A board that had started early and was four times slower had once taken 240 devi
 `disorderly-blackout.toml` has 170 devices with message IDs per board. It cannot set clocks back. With changes 1 to 6 on 12 VMs, the worst of its 24 returns took 7.2 s, and the strip loss 4.9 s.
 The calls above 5 s waited in, or were refused by, two ingresses on a VM with 43% steal time. Their cells had had a host for 5 s. Each of those boards had accepted over 220 connections and refused 1,450 to 2,450 more.
 
+With the last row's build and 3.6% steal time, the worst return took **4.24 s**, and the strip loss 4.64 s, in one run. Only those two checks apply to this scenario: the others do not exempt its overlapping faults, and fail.
+
+## A pattern subscriber's catch-up
+
+One subscriber on 7 boards stopped reading for 15 s at 4,000 events/s. Its catch-up then filled its node's link with replies: 9.7% of the calls through that node were late, and 46 failed.
+With a limit on the replies in flight, 0.8% were late and none failed. It catches up within 15 s. These are single runs of builds without LTO.
+
 ## Slow CPUs
 
 A board with a quarter of its quota often had no verdict, and 4% of its cells' messages stayed late. It used as much CPU time as its peers, which counted as load, and shed just enough cells to keep its waits below the floor.
 Its utilization was 0.6 to 1.0, and its peers' 0.07. The verdict now compares those. With a threshold of 0.7, four of five such boards had it after 2.7 to 3.2 s. The fifth stayed at 0.6 for 19 s, so the threshold is 0.5.
+
+**That rule made target B collapse.** It had been tested only at C's load. In B, whose median utilization is 0.25, every board at its quota got the verdict and gave all its cells to its neighbors, which then followed:
+30 to 55% of the messages were late. It must apply only while the peers have room.
 
 ## Tests that were weaker or marginal
 
@@ -63,3 +88,7 @@ Its utilization was 0.6 to 1.0, and its peers' 0.07. The verdict now compares th
 | `test_a_value_that_waits…` lacked a wildcard's first command | That command has a single attempt by design. | Both cases run, and each client's order is exact. |
 | `black_hole::host_is_on_time_at_a_high_load`, `slower_board…` | Not reproduced | 40 of 40 seeds on c4a88e2 |
 | The uplink with a shallow queue | It had ignored `CELLSWARM_SEED`. In the worst seed, the late calls end 9.5 s after the heal, while cells still catch up their followers. | 0.2 to 0.6% late with 11 seeds, and 1.0% with one. Not fixed. |
+| `slower_board_sheds_some_cells_without_oscillation` allowed a second move | The balancer's own changes | No cell moves twice; 10 of 10 seeds |
+| `known_issue_busy_cell…` accepted any late ingress | The backlog is 3,900 messages, and the cell can run 2,500 in 5 s. | It requires all three to be late. Not fixed. |
+| The uplink's goodput after a blackout counts elections | | Without them, 9 of 10 seeds pass. Not changed. |
+| `fault_13` failed once in CI | Not reproduced | 10 of 10 runs on a loaded machine |
