@@ -201,12 +201,13 @@ impl Host {
                 &mut context.node.notices,
             );
         }
+        // These must precede the answers to their polls, which may be `already_applied`.
+        self.release_deferred_outcomes(context);
         // This makes room for further answers.
         self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
         let is_open = record.get_next_config().is_none() || is_mutation_active("serve_after_seal");
         let execution_time = if is_open { self.execute(context, record, queue) } else { None };
         self.gate.release_answers(context, self.replication.committed(), &mut self.fan_in);
-        self.release_deferred_outcomes(context);
         let proposal_time = self.propose_when_due(context, record);
         let confirmation_time = self.gate.confirm_reads(context, record, &self.replication);
         let retransmission_time = self.replication.retransmit(context, record);

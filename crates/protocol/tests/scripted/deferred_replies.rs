@@ -1,6 +1,6 @@
 //! Calls whose reply a later run gives.
 
-use cellswarm_protocol::Message;
+use cellswarm_protocol::{Message, RegisterMessage};
 use cellswarm_types::*;
 
 use crate::cluster::*;
@@ -144,6 +144,29 @@ fn full_table_refuses_further_deferrals_and_delays_no_other_call() {
     cluster.run_for(50);
     cluster.execute_request(1, create_reply([ids.end], "admitted")).unwrap();
     assert_eq!(get_text(cluster.wait_for_result(call)).unwrap(), "admitted");
+}
+
+/// The cell no longer stores the first replies, so it answers their polls with `already_applied`.
+#[test]
+fn poll_during_the_commit_of_a_reply_does_not_replace_it() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let ids = 0..MAX_PENDING_REPLIES as u64;
+    let calls = Vec::from_iter(ids.clone().map(|id| {
+        cluster.run_for(2);
+        cluster.submit_request(1, Request { message_id: None, ..create_deferring_call(id) })
+    }));
+    cluster.run_for(200);
+    cluster.set_filter(|_, _, message| match message {
+        Message::Register { body: RegisterMessage::Accepted { .. }, .. } => Action::Delay,
+        _ => Action::Deliver,
+    });
+    let text = "x".repeat(500);
+    cluster.submit_request(0, create_reply(ids, &text));
+    cluster.run_for(100);
+    cluster.set_filter(|_, _, _| Action::Deliver);
+    for call in calls {
+        assert_eq!(get_text(cluster.wait_for_result(call)).map(|body| body == text), Ok(true));
+    }
 }
 
 #[test]
