@@ -13,7 +13,7 @@ use cellswarm_types::codec::decode;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
     CellError, Deferral, ErrorCode, ErrorSource, Expiry, MAX_PENDING_REPLIES, MessageId, ReplyId,
-    Request, Section, SenderKind, create_pending_limit_error, create_reply_expiry_error,
+    Request, Section, SenderId, SenderKind, create_pending_limit_error, create_reply_expiry_error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,30 @@ impl Transaction<'_> {
         for (key, _) in self.list_pending_replies() {
             self.finish_pending_reply(key, None);
         }
+    }
+
+    /// Must precede the removal of the entries of `senders`. Without its entry, a pending call would
+    /// run again when its ingress repeats it, and a new call with its ID would get its reply.
+    pub(super) fn require_no_pending_call(
+        &mut self,
+        senders: &[SenderId],
+    ) -> Result<(), CellError> {
+        for (key, pending) in self.list_pending_replies() {
+            let MessageId { sender, sequence, kind, .. } = pending.message_id;
+            if kind != SenderKind::Client || !senders.contains(&sender) {
+                continue;
+            }
+            let remaining_ms = self.get_remaining_lifetime_ms(&pending);
+            if remaining_ms > 0 {
+                return Err(ErrorCode::Conflict.with_message(format!(
+                    "sequence {sequence} of this sender awaits a deferred reply of cell {} for up to \
+                     {remaining_ms} ms; nothing was reset, so retry after that, or use another sender name",
+                    self.name
+                )));
+            }
+            self.finish_pending_reply(key, None);
+        }
+        Ok(())
     }
 
     /// Corrects `answer`, which deduplication has given to `request`, if that is a pending call.

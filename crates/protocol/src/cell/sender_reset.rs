@@ -9,6 +9,7 @@ use super::sender_entry::SenderEntry;
 impl Transaction<'_> {
     /// Removes the plain senders among `senders`, and returns their highest sequence.
     pub(super) fn reset_senders(&mut self, senders: &[SenderId]) -> Result<u64, CellError> {
+        self.require_no_pending_call(senders)?;
         self.release_sender_entries();
         let mut highest_sequence = None;
         for &sender in senders {
