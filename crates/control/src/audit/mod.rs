@@ -69,6 +69,11 @@ impl RunningAction {
         self.entry.details = sanitize_text(format!("{details} {}", self.entry.details).trim());
     }
 
+    pub fn record_call_result(self, result: &CellResult) {
+        let is_duplicate = result.as_ref().map(|response| response.is_duplicate);
+        self.record_outcome(is_duplicate.map_err(|error| error.code));
+    }
+
     /// Takes the error, or whether the result was that of an earlier attempt. Does not wait for the log.
     pub fn record_outcome(mut self, is_duplicate: Result<bool, ErrorCode>) {
         let outcome = match is_duplicate {
@@ -143,8 +148,7 @@ impl Control {
         let action = self.record_call(credential, interface, &mut request, deadline).await;
         let result = self.node.submit(request, deadline.get_remaining_time()).await;
         if let Some(action) = action {
-            let is_duplicate = result.as_ref().map(|response| response.is_duplicate);
-            action.record_outcome(is_duplicate.map_err(|error| error.code));
+            action.record_call_result(&result);
         }
         result
     }

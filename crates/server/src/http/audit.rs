@@ -28,6 +28,9 @@ const EXEMPT_ROUTES: [&str; 7] = [
     paths::VALUE_SUSPENSION,
 ];
 
+/// A `PUT` to these changes nothing with `dry_run=true`. Every other request ignores that option.
+const DRY_RUN_ROUTES: [&str; 2] = [paths::PLACEMENT_RULES, paths::PLACEMENT_RULE];
+
 /// A path, the name of its `PUT` or `POST`, and the name of its `DELETE`.
 const ACTION_NAMES: &[(&str, &str, &str)] = &[
     (paths::CELL, "", "cell delete"),
@@ -106,7 +109,10 @@ pub(super) async fn record_request(
     }
     let Some((name, mut parameters)) = find_action(&parts.method, parts.uri.path()) else { return };
     let options = parts.uri.query().unwrap_or_default().split('&');
-    if options.clone().any(|pair| pair == "dry_run=true") {
+    if parts.method == Method::PUT
+        && DRY_RUN_ROUTES.iter().any(|template| matches_path(template, parts.uri.path()))
+        && options.clone().any(|pair| pair == "dry_run=true")
+    {
         return;
     }
     let options = options.filter(|pair| {

@@ -74,19 +74,18 @@ async fn call_cell(
         LimitedBody::from_request(request, &state).await?;
     let call = Call { cell, method, payload, message_id };
     let mut request = state.control.build_call(&credential, call, deadline).await?;
-    let is_audited = is_audited && request.operation.needs_message_id();
-    let cause_id = match is_audited {
-        true => Some(state.control.track_cause(&mut request, &credential)),
-        false => request.get_cause_id(),
+    let action = if is_audited {
+        let entry = state.control.record_call(&credential, "http", &mut request, deadline);
+        Box::pin(entry).await.map(Box::new)
+    } else {
+        None
     };
-    let response = match is_audited {
-        true => {
-            Box::pin(state.control.submit_audited_call(&credential, "http", request, deadline))
-                .await?
-        }
-        false => state.call_slots.submit_call(state.control.node(), request, deadline).await?,
-    };
-    Ok(convert_reply(&state, response, cause_id))
+    let cause_id = request.get_cause_id();
+    let result = state.call_slots.submit_call(state.control.node(), request, deadline).await;
+    if let Some(action) = action {
+        action.record_call_result(&result);
+    }
+    Ok(convert_reply(&state, result?, cause_id))
 }
 
 fn convert_reply(state: &ServerState, reply: Response, cause_id: Option<CauseId>) -> HttpResponse {
