@@ -7,7 +7,7 @@ use cellswarm_api::{MethodInfo, Route, RouteList};
 use cellswarm_control::{
     Catalog, CatalogEntries, Control, Deadline, ROUTE_PREFIX, create_unknown_type_error,
 };
-use cellswarm_types::{CellError, ErrorCode, validate_identifier};
+use cellswarm_types::{CellError, ErrorCode, create_private_method_error, validate_identifier};
 use tokio::time::timeout;
 
 use crate::pattern::{Captures, Pattern};
@@ -227,7 +227,7 @@ async fn update_routes<T>(
     Ok(control.update_catalog(deadline, edit_entries).await?.value)
 }
 
-/// Fails unless one of `types`, and one of its methods, matches the patterns of `route`.
+/// Fails unless one of `types`, and one of its public methods, matches the patterns of `route`.
 fn check_destination<'a>(
     route: &CompiledRoute,
     types: impl Iterator<Item = (&'a String, &'a Vec<MethodInfo>)>,
@@ -240,17 +240,19 @@ fn check_destination<'a>(
     if types.is_empty() {
         return Err(create_unknown_type_error(type_text));
     }
-    let names: Vec<_> =
-        types.iter().flat_map(|&(_, methods)| methods).map(|method| &*method.name).collect();
-    match &route.definition.method {
-        Some(method) if !names.iter().any(|name| is_match(&route.target, name)) => {
-            Err(ErrorCode::UnknownMethod.with_message(format!(
-                "type \"{type_text}\" has no method \"{method}\"; its methods are: {:.1000}",
-                names.join(", ")
-            )))
-        }
-        _ => Ok(()),
+    let Some(method) = &route.definition.method else { return Ok(()) };
+    let methods = types.iter().flat_map(|&(_, methods)| methods);
+    let (private, public): (Vec<_>, Vec<_>) = methods.partition(|info| info.is_private);
+    if public.iter().any(|info| is_match(&route.target, &info.name)) {
+        return Ok(());
     }
+    if let Some(info) = private.iter().find(|info| is_match(&route.target, &info.name)) {
+        return Err(create_private_method_error(&info.name));
+    }
+    Err(ErrorCode::UnknownMethod.with_message(format!(
+        "type \"{type_text}\" has no method \"{method}\"; its methods are: {:.1000}",
+        Vec::from_iter(public.iter().map(|info| &*info.name)).join(", ")
+    )))
 }
 
 async fn require_no_waiting_commands(

@@ -9,7 +9,7 @@
 //! *canary*. That selector only grows, and a canary that replaces another inherits it. So a cell's
 //! name decides which code it runs, and an ingress needs no state of the cell to check a call.
 
-use cellswarm_api::DeploymentInfo;
+use cellswarm_api::{DeploymentInfo, MethodInfo};
 use cellswarm_types::{CanarySelector, CellError, DeploymentNumber, ErrorCode};
 
 use crate::type_removal::get_removed_deployment;
@@ -39,6 +39,18 @@ pub fn check_replacement<'a>(
             reasons.push(format!(
                 "the module lacks methods of deployment {deployment} of type \"{type_name}\": {}; \
                  pending timers, sends and routes for them would fail, so keep the methods",
+                names.join(", ")
+            ));
+        }
+        let is_now_private = |old: &&MethodInfo| {
+            let mut new_methods = candidate.methods.iter();
+            !old.is_private && new_methods.any(|new| new.name == old.name && new.is_private)
+        };
+        let names = Vec::from_iter(methods.iter().filter(is_now_private).map(|old| &*old.name));
+        if !names.is_empty() {
+            reasons.push(format!(
+                "the module makes methods of deployment {deployment} of type \"{type_name}\" private: \
+                 {}; calls, routes and other cells' sends for them would fail, so keep them public",
                 names.join(", ")
             ));
         }

@@ -210,7 +210,9 @@ impl Plan {
             let methods: Vec<MethodInfo> =
                 check.await.with_context(|| format!("cannot deploy type {name}"))?;
             print_payload_warnings(name, &methods);
-            let is_kept = |old: &MethodInfo| methods.iter().any(|new| new.name == old.name);
+            let is_kept = |old: &MethodInfo| {
+                old.is_private || methods.iter().any(|new| new.name == old.name && !new.is_private)
+            };
             self.removes_method |=
                 self.methods_by_type.get(name).is_some_and(|old| !old.iter().all(is_kept));
             self.methods_by_type.insert(name.clone(), methods);

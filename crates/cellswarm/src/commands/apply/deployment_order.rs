@@ -68,7 +68,11 @@ fn list_dependencies<'a>(deployments: &[Deployment<'a>]) -> Vec<Dependency<'a>> 
             }
             for MethodInfo { name: method, .. } in destination.methods {
                 let has_method = |list: &[MethodInfo]| list.iter().any(|info| info.name == *method);
-                if !destination.old_methods.is_some_and(has_method)
+                let has_public_method = |list: &[MethodInfo]| {
+                    list.iter().any(|info| info.name == *method && !info.is_private)
+                };
+                if has_public_method(destination.methods)
+                    && !destination.old_methods.is_some_and(has_public_method)
                     && text.matches(method).count() > usize::from(has_method(source.methods))
                 {
                     let evidence = classify_evidence(&text, destination.type_name, method);
