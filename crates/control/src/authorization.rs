@@ -53,7 +53,8 @@ impl Catalog {
         let DeploymentInfo { type_name, deployment, methods, .. } =
             self.get_cell_deployment(cell)?;
         let found = methods.iter().find(|candidate| candidate.name == method).ok_or_else(|| {
-            let names: Vec<_> = methods.iter().map(|method| method.name.as_str()).collect();
+            let public_methods = methods.iter().filter(|method| !method.is_private);
+            let names: Vec<_> = public_methods.map(|method| method.name.as_str()).collect();
             let scope = match self.canaries.contains_key(type_name) {
                 true => format!(" in deployment {deployment}, which cell {cell} runs"),
                 false => String::new(),
@@ -163,10 +164,14 @@ impl Control {
         request.get_cause_id().unwrap_or_else(|| {
             // A read ignores its message ID, and a client may use that again.
             let message_id = request.message_id.filter(|_| request.operation.needs_message_id());
-            let id = message_id.map_or_else(
-                || CauseId(rand::random()),
-                |id| CauseId::from_identity(&(&request.cell, id.sender, id.sequence)),
-            );
+            let id =
+                match (message_id, &request.operation) {
+                    // After a reset of its sender, the same message ID names another message.
+                    (Some(id), Operation::Call { method, payload, .. }) => CauseId::from_identity(
+                        &(&request.cell, id.sender, id.sequence, method, payload),
+                    ),
+                    _ => CauseId(rand::random()),
+                };
             let received_at = self.node.read_clock().calendar.unix_ms;
             let caller = Some(credential.name().to_owned());
             request.set_cause(Arc::new(Cause { id, caller, received_at }));
