@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::Path;
+use axum::extract::rejection::PathRejection;
 use cellswarm_api::{History, HistoryQuery, Scope, SeriesList, paths};
 use cellswarm_calendar::{parse_duration_ms, parse_past_time};
 use cellswarm_types::history::{HistoryRange, HistorySamples};
@@ -13,7 +14,6 @@ use super::ApiRouter;
 use super::cells::require_existing_cell;
 use crate::http::{ApiError, ApiResult, Caller, CellPath, QueryString};
 
-/// [`CellPath`] has already refused a path that is not UTF-8.
 #[derive(Deserialize)]
 struct SeriesPath {
     series: String,
@@ -46,9 +46,11 @@ async fn list_series(
 async fn read_history(
     caller: Caller,
     CellPath { cell, .. }: CellPath,
-    Path(SeriesPath { series }): Path<SeriesPath>,
+    path: Result<Path<SeriesPath>, PathRejection>,
     QueryString(query): QueryString<HistoryQuery>,
 ) -> ApiResult<Json<History>> {
+    let Path(SeriesPath { series }) =
+        path.map_err(|rejection| ApiError::new_invalid(rejection.body_text()))?;
     validate_identifier("series name", &series)?;
     let now = caller.state.control.node().read_clock().calendar.unix_ms;
     let parse_time =
