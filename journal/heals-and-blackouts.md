@@ -20,9 +20,9 @@ Each row of runs had its own VMs. The changes within a row were not timed separa
 | c4a88e2 | 10 | 1.83; 2.85; 3.98 | 1.30; 4.14; 5.50 |
 | With 1 to 4 below | 13 | 1.30; 2.63; 3.71 | 1.33; 3.62; 4.64 |
 | With 5 and 6 too | 12 | 1.62; 2.61; 3.60 | 1.48; 3.80; 5.67 |
-| All nine, profile-guided and without tracing | 12 | 1.38; 2.56; 3.93 | 1.20; 3.67; 5.05 and 1.29; 3.76; 5.55 |
+| All nine, profile-guided and without tracing | 12 | 1.38; 2.56; 3.93 and 1.41; 2.96; 4.28 | 1.20; 3.67; 5.05 and 1.29; 3.76; 5.55 |
 
-The last row is 00d43145 with [cheaper takeovers](takeover-cost.md) and the shorter path for a quiet cell's proposal. Its VMs had 7 to 9% steal time, and up to 40% on one.
+The last row is 00d43145 with [cheaper takeovers](takeover-cost.md) and the shorter path for a quiet cell's proposal. Its VMs had 7 to 9% steal time, and up to 46% on one.
 
 ## Causes
 
@@ -49,7 +49,7 @@ A board that had started early and was four times slower had once taken 240 devi
   Cells whose majority returned before 27.5 s took at most 2.98 and 3.61 s. `known_issue_returning_majority_waits_for_a_witness_that_has_just_failed` shows the wait.
 - **The heal.** The last calls wait in the queue of an ingress that is at its quota for about 3 s, because it has many devices or a slow VM. Only less CPU time per reconnected device and per resumed call would shorten that.
 
-In the last row, the check of relay commands counted 1 of 4,143 as skipped in one blackout, and 2 of 3,444 in the heal. Earlier runs had none. **This was not traced.** A subscription that is acknowledged while its cell
+In the last row, the check of relay commands counted 1 of 4,143 as skipped in one blackout, and 2 of 3,444 and 1 of 3,421 in the heals. Earlier runs had none. **This was not traced.** A subscription that is acknowledged while its cell
 is unavailable starts at the cell's later value, and the check ignores that retained value, which could explain it.
 
 ## What failed
@@ -92,3 +92,55 @@ Its utilization was 0.6 to 1.0, and its peers' 0.07. The verdict now compares th
 | `known_issue_busy_cell…` accepted any late ingress | The backlog is 3,900 messages, and the cell can run 2,500 in 5 s. | It requires all three to be late. Not fixed. |
 | The uplink's goodput after a blackout counts elections | | Without them, 9 of 10 seeds pass. Not changed. |
 | `fault_13` failed once in CI | Not reproduced | 10 of 10 runs on a loaded machine |
+
+## Target C
+
+One run of 600 s on 300 boards and 20 VMs, with the build of the first table's last row. It lacks the later changes for hot cells. The peak of 60,000/s lasts from 200 to 260 s, a strip is down from 230 to 350 s, and the grace period is 180 s.
+Steal time was 8.7% on average, and 24% on one VM. **It does not hold every window,** so the full hour was not run.
+
+| | 0c6e8c7, 720 s | Now | Target |
+| --- | --- | --- | --- |
+| Late before; after the fault | 0.80; 0.83% | 0.70; 0.74% | 1% |
+| Worst 30 s | 1.21% | **1.24%**; 528 of 571 windows held | 1% |
+| Degraded hosts that were on time after 5 s | 111 of 116 | 98 of 98 | All |
+| Failover: median; p99; worst | Worst 3.2 s | 1.08; 1.90; 2.55 s | |
+| Five voters after the grace period | 22 s | 33 s | |
+| Peak memory | 60 MiB, and one node killed | 54 MiB | |
+
+Limits at the measured cost per message, for 19,713,365 answers in 600 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 32 | 192 | 102,535 |
+| Sending, % of the link | 12 | 71 | 279,261 |
+| Receiving, % of the link | 12 | 71 | 278,255 |
+| Card busy, % of the time | 7 | 40 | 497,143 |
+
+| Per board, 0 to 60 s; 540 to 600 s | Half of the boards | 90% | The last |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 29; 29 | 40; 39 | 61; 61 |
+| Of that, the event loop | 22; 22 | 30; 31 | 48; 50 |
+| Of that, the script | 3; 3 | 5; 5 | 12; 9 |
+| Sending, % of the link | 9; 10 | 15; 16 | 26; 31 |
+| Card busy, % of the time | 7; 6 | 8; 7 | 19; 25 |
+| Periods of 10 ms that exhausted the quota, % | 0; 0 | 3; 2 | 11; 37 |
+| Waiting for reads, % of the time | 0; 0 | 1; 1 | 5; 20 |
+| Syncing, % of the time, summed over threads | 32; 31 | 33; 33 | 195; 218 |
+
+The phases of 25,536 traced messages include the devices of degraded boards, whose waits of many seconds dominate the means of the slowest 1%. Only the counts are given for them.
+
+| Phase | Typical, ms | Longest phase in the slowest 1% |
+| --- | --- | --- |
+| Device to the ingress's event loop | 5.4 | 54% |
+| Waiting at the ingress | 0.1 | 15% |
+| Ingress to host | 9.7 | 6% |
+| Host's queue, load and handler | 0.6 | 4% |
+| Replication and syncs | 51.0 | 7% |
+| Host to ingress | 9.4 | 12% |
+| PUBACK to the device | 1.4 | 2% |
+| Sum; that of the slowest 1% is 5.9 s | 77.6 | |
+
+**What stands in the way.** The devices' TCP losses take about 0.5% of the 1%. In the timeline's steps of 30 s, 17 of 20 have 0.55 to 0.78% late. The others are the strip loss during the peak (0.92 and 1.18%) and the strip's return (1.01%).
+The late messages are spread evenly: the median host has 0.71%, and the 90th percentile 0.89%. One host had 2.27%, which was 8% of all late messages.
+Those windows were not traced in this run. In an earlier, traced one on 13 VMs, the late messages beyond TCP waited at the hottest cell's proxies, in the ingress queues of other busy cells, and for cells with two degraded replicas and a third on the lost strip.
+The next step is to trace 222 to 270 s with the changes for hot cells.
