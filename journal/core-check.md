@@ -1,56 +1,44 @@
-# An independent check of the changes to the core
+# An independent check of the core's speed and recovery work
 
-A model that had not written them read the changes since c4a88e2 to the store, the rollback check, the clock, takeovers and packing, and the new
-layout of the executable. It compared them with the guarantees, the protocol and the storage format. It found no lost write and no wrong answer.
+A model that had not written them read the allocation cache, prefetching, the polls after votes, catch-ups from kept deltas and
+from bases, the sweep of departed senders, the admission of large writes, and the changes to health verdicts and host balancing.
+It found one bug, by reading. The history showed no violation.
 
 ## Promises
 
-An acknowledged write survives any minority and a power loss during any job of the store. No delta is applied after a lost one. A restarted node votes only
-after its witnesses have answered or timed out. Safety depends on no pre-vote. No timer is early or fires twice, and none is lost by packing.
-A node builds from a git URL, and keeps running while a package replaces its file.
+An acknowledged write survives any minority. A retry takes effect once, and gets its first reply or `already_applied`.
+An attempt that gets `overloaded` has no effect. Every node sees a failed board as down within 3 s, without traffic to it.
 
-## Checked
+## Fixed
 
-| Check | Result |
-| --- | --- |
-| 3,000 random schedules from seed 196335504813696, with the failure reports and the ordered loads | No failure |
-| The store's tests with `SEED_FACTOR=8`, which include a power loss at every step | No failure |
-| A rollback check in which only peers that are no witnesses answer. No random schedule has enough nodes for it. | It takes the whole 2.4 s. The new `node_waits_for_silent_witnesses` passes on ten seeds, and fails with a limit of 1 s. |
-| `cargo install --locked --git`, with a space and a comma in the target directory | It builds, with 13.7 MiB of code in the ordered section. |
-| Three nodes of that build, whose file was replaced by 0.5.0's and then evicted from the page cache as far as it was unmapped | Their first deployment, a checked load, a backup and the stop succeeded. |
-| The build script and the unmapping in a small program, on x86-64 | They work with lld and GNU ld, statically linked, without PIE, and with segments aligned to 64 KiB. Gold refuses the script, as documented. |
+| Bug | Cause | Test |
+| --- | --- | --- |
+| A failed board whose two predecessors on the ring were degraded was still alive in other views after 50 s. Only traffic to it raised a suspicion, which a cell with just a timer does not cause. | A degraded node declares no peer down, yet counted as one of the two monitors. Each degraded successor now adds one monitored peer. | `degraded_predecessors` |
 
-No `arm64` executable was linked with the script, and the profile-guided build was not run.
+## Read without a finding
 
-## Open
+- A skipped poll loses no timeout: a host's schedule is cleared only if its last poll returned just a retransmission, and every member has voted.
+- The backlog always ends where the chain begins. A patch base never becomes a record's value, and a 128-bit checksum covers the patched result.
+- The sweep turns replies into ranges with the functions of the compaction, and keeps the latest one.
+- The refusal of a waiting call is truthful also if an earlier host has proposed it, because the delivery carries `was_proposed`.
 
-**Due timers wait after a blackout.** No host is down, so the cells return through maintenance and not through a takeover. That starts 48 campaigns per tick,
-and a header does not say when its timers are due. In the scripted cluster, with one node as the first member of all 3,000 cells:
+## Runs
 
-| After the restart | Until the last timer has fired |
-| --- | --- |
-| All replicas awake, as before they were packed at a start | 8 s, at 480 per second |
-| All replicas packed | 10 s |
-| The host stays down, and its successor takes over | 1 s |
+Neither program is in the repository.
 
-So packing is not the cause. At that rate, 20,000 cells take 40 to 70 s; a run of that size was stopped before its end. A site's board hosts 170 cells, which take under a second.
-Giving a restarted node's own cells to the queue of takeovers would fix it. That changes the load of every blackout, and needs a run of 300 boards (`known_issue_due_timers_wait`).
+- **History.** Five processes and 40 clients ran for about a minute. Seven times, the two dead nodes restarted and two others were killed within 2 s, so every
+  majority needed both rebooted replicas. The calls went to 150 small cells, 26 that rewrite 3 or 40 kB, and a hot cell whose senders changed after 12 messages.
+  Each reply named its position and its predecessor. The 65,950 calls had no loss, repetition, fork or inversion, and the longest took 1.5 s.
+  Each of 12,606 later retries got its first reply or `already_applied`. The checker failed on a forged violation of each kind.
+- **Allocator.** Four threads, two with a cache, resized and freed each other's blocks of up to 5,000 bytes with alignments of up to 64, in 800,000 steps.
+  Contents and alignment held on x86-64, and on ARMv7 under QEMU, where the prefetch instruction also assembles and runs.
 
-**A takeover among 100,000 replicas** is slow, and peaked at 58 MiB without script processes. It now has a row in the known issues.
-
-**`status` with 40,000 replicas** took 18 to 42 ms of the event loop's CPU time on x86-64, in three calls. A board with 145,000 may pause for most of a second; that was not measured.
-
-**The node that was killed in target C** needs no row of its own. Its last sample shows a fold, a fold's peak has fallen by 7 MB under a test, and the executable takes 10 MiB less.
-The cause is still an inference until that run of 300 boards is repeated.
-
-**The unmapping covers the gaps between segments.** That is harmless while the executable lies below the area of `mmap`, or has no gaps, as in every packaged build.
-A static PIE whose segments are aligned to more than a page could have heap in such a gap, and a compressed executable has no file to return from.
+The history had no `overloaded`, packet loss, degraded board or power loss. It is unknown whether it used a base older than the accepted value.
 
 ## Changed tests
 
-| Test | Verdict |
-| --- | --- |
-| `disk_use_stays_bounded`, `cell_of_a_node_stays_in_its_zone`, `check_host`, `known_issue_busy_cell_is_late` | Stricter. The first runs with a limit of one file of folds, so no test checks the bound with the default of eight. |
-| `measure_takeover` | As strict: unused readahead counts toward the unchanged limit, in place of its own assertion. |
-| `mostly_full_page_never_waits` | As strict, at the new boundary |
-| `test_a_value_that_waits_for_a_command_delays_no_other_cell` | The first case has one more assertion, and the second is new. |
+`measure_takeover` is weaker: it no longer counts readahead, which it bounds by the other reads. A takeover may thus read up to twice as much.
+A dedicated host now keeps an unused cell, so `other_cells_leave_a_briefly_congested_host` expects two cells instead of one, and
+`node_that_gave_up_every_used_cell` expects the directory cell. Both still compare exactly.
+The simulator's convergence accepts a degraded preferred host, but `verify_run` still requires each cell's return.
+The three catch-up tests that now set memory pressure reach the same path as before. The changed health and uplink tests are as strict or stricter.

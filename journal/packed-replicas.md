@@ -75,5 +75,5 @@ Short timers beside those were at most 4 ms late, 40 s after the loss and 100 s 
 - With 100,000 replicas the cache is mostly given up, so nearly every message loads its value: 3 device reads.
 - A takeover of 20,000 cells adds up to 15 MiB for some seconds, probably in the voters that it wakes. Elections that no request waits for could pause while memory is exhausted.
 - A fast creation of cells with timers got `node_full` at 33,000, probably because the new replicas were still awake. At 600 a second it did not.
-- No board with limits ran with the timers. A restart of a whole site ran only in scripted tests, where it [delays due timers](core-check.md#open).
-- `status` and a new pattern subscription decode every packed replica in one turn of the event loop. Only [`status` was timed](core-check.md#open).
+- No board with limits ran with the timers. A restart of a whole site ran only in scripted tests, where it [delays due timers](core-changes-check.md#open).
+- `status` and a new pattern subscription decode every packed replica in one turn of the event loop. Only [`status` was timed](core-changes-check.md#open).
