@@ -97,6 +97,8 @@ pub(crate) struct HostBalancer {
     /// True if the node has had no spare CPU at some time during this congestion.
     is_cpu_bound: bool,
     utilization: f32,
+    /// The last time at which that was at least [`GROWTH_UTILIZATION`].
+    busy_at: Timestamp,
     /// False if `congested_since` is set only because the node is slower.
     is_congested: bool,
     /// The rate to hand over in this pass. It outlasts a short gap in the congestion.
@@ -132,6 +134,9 @@ impl HostBalancer {
         self.congested_at = self.congested_since.map(|_| now).or(self.congested_at);
         self.congested_at.take_if(|time| now - *time >= RECOVERY_DURATION);
         self.utilization = utilization;
+        if utilization >= GROWTH_UTILIZATION {
+            self.busy_at = now;
+        }
         self.is_cpu_bound =
             self.congested_since.is_some() && (self.is_cpu_bound || !self.has_spare_cpu());
     }
@@ -176,13 +181,16 @@ impl HostBalancer {
         self.hot_cells.push((rate, cell));
     }
 
-    /// Adds a cell's `message_count` of the last pass to its `congested_count`, if the node is congested.
-    /// That count outlasts a gap in the congestion.
+    /// Adds a cell's `message_count` of the last pass to its `congested_count`. That count outlasts a gap in
+    /// the congestion. Before one it covers about four passes, because its detection takes that long.
     pub fn count_congested_messages(&self, congested_count: u8, message_count: u64) -> u8 {
+        let message_count = u8::try_from(message_count).unwrap_or(u8::MAX);
         match (self.congested_since, self.congested_at) {
-            (Some(_), _) => congested_count.saturating_add(message_count.min(255) as u8),
+            (Some(_), _) => congested_count.saturating_add(message_count),
             (None, Some(_)) => congested_count,
-            (None, None) => 0,
+            (None, None) => {
+                (congested_count - congested_count.div_ceil(4)).saturating_add(message_count)
+            }
         }
     }
 
@@ -212,6 +220,13 @@ impl HostBalancer {
             (None, Some(capacity))
                 if !is_preferred
                     && self.pass_started_at - capacity.measured_at < RECOVERY_DURATION =>
+            {
+                0
+            }
+            // Spare CPU must last as long as a congestion must, or cells would return in each quiet second.
+            (None, Some(capacity))
+                if capacity.is_cpu_bound
+                    && self.pass_started_at - self.busy_at < MIN_CONGESTION_DURATION =>
             {
                 0
             }
