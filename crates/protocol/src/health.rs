@@ -76,8 +76,10 @@ impl Context<'_> {
     /// Like [`Self::can_relieve`], for a cell that no request waits for. Unless it has timers or
     /// sends, it waits until this node has spare capacity, so that the takeovers delay no other cell.
     pub fn can_relieve_unused_cell(&self, host: ReplicaId, status: &ValueStatus) -> bool {
-        self.can_relieve(host)
-            && !(status.is_idle() && self.node.scheduler.load.was_recently_congested(self.now))
+        let scheduler = &self.node.scheduler;
+        let is_busy =
+            scheduler.load.was_recently_congested(self.now) || scheduler.value_loads.is_busy();
+        self.can_relieve(host) && !(status.is_idle() && is_busy)
     }
 
     /// Returns the duration of the quickest recent commit, which timeouts follow if all disks are

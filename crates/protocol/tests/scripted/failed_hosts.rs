@@ -140,3 +140,18 @@ fn successor_loads_the_value_during_its_election() {
     assert_eq!(statistics.activations_total, initial.activations_total);
     assert_eq!(statistics.value_loads_total, initial.value_loads_total + 1);
 }
+
+#[test]
+fn unused_cells_of_a_degraded_host_wait_for_the_loads_of_the_requested_ones() {
+    let mut cluster = create_cluster();
+    cluster.nodes[1].is_loading = false;
+    cluster.set_status(0, PeerStatus::Degraded);
+    submit_calls(&mut cluster, 9, 50);
+    cluster.run_for(1500);
+    let hosted_count = get_successor_statistics(&cluster).hosted_cell_count;
+    // The first 192 takeovers may precede those loads.
+    assert!((50..=50 + 192).contains(&hosted_count), "{hosted_count} cells");
+    cluster.nodes[1].is_loading = true;
+    cluster.run_for(3000);
+    assert_eq!(cluster.nodes[0].protocol.get_statistics().hosted_cell_count, 0);
+}
