@@ -173,3 +173,67 @@ The usual load on 300 boards is already 0.9% late, so the default stays. Target 
 
 The circulation of cells, first: it needs only one slow group of neighbors, and 64 VMs always have one. Then a failover of 3 s or more, of which the part beyond 5 s counts as late.
 Memory per board should be about the same, apart from the member table and sessions, but a board already has only 2 to 4 MiB before its pressure begins.
+
+## With the smaller executable and cheaper takeovers
+
+**Ninety-six boards held target A in three runs of 200 s,** with a worst failover of 2.5 to 4.4 s: see [takeover-cost.md](takeover-cost.md#results). Twenty minutes were not run on them.
+They made 0.01 to 0.02 reads per message, and wrote 35.4 to 37.6 GB a day against a target of 35. The first run, whose median request took 62 ms:
+
+Limits at the measured cost per message, for 7677638 answers in 200 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 51 | 101 | 75814 |
+| Sending, % of the link | 29 | 58 | 133351 |
+| Receiving, % of the link | 31 | 61 | 124986 |
+| Card busy, % of the time | 14 | 28 | 270099 |
+
+Per board, 0 to 60 s; 140 to 200 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 45; 50 | 62; 72 | 64; 80 | 28 (0); 23 (2) |
+| Of that, the script | 5; 5 | 7; 8 | 7; 9 | 30 (2); 65 (2) |
+| Of that, main | 34; 38 | 46; 55 | 47; 59 | 23 (2); 23 (2) |
+| Of that, commits | 3; 3 | 5; 5 | 5; 5 | 84 (0); 93 (2) |
+| Of that, maintenance | 3; 3 | 5; 4 | 6; 7 | 72 (2); 23 (2) |
+| Of that, blocking tasks | 0; 0 | 1; 0 | 1; 0 | 28 (0); 70 (0) |
+| Sending, % of the link | 29; 29 | 30; 30 | 30; 31 | 75 (5); 23 (2) |
+| Receiving, % of the link | 31; 31 | 32; 32 | 32; 33 | 75 (5); 23 (2) |
+| Card busy, % of the time | 15; 14 | 16; 15 | 18; 17 | 72 (2); 23 (2) |
+| Periods of 10 ms that exhausted the quota, % | 2; 2 | 8; 10 | 12; 21 | 28 (0); 23 (2) |
+| Waiting for reads, % of the time | 2; 2 | 3; 3 | 4; 4 | 29 (1); 23 (2) |
+| Syncing, % of the time, summed over threads | 60; 58 | 62; 59 | 64; 61 | 53 (4); 23 (2) |
+
+Boards compute for half of the time, and otherwise wait for messages. The last ones are on the VM whose fixed task took 12.5 ms, against 4.2 to 8.0 on the others.
+
+### 1,000 boards
+
+**They did not hold it.** There were two attempts, with that build, on the same 64 VMs of 8 cores. Both were stopped before the testbed wrote its results, so there is no time table and no check of the counters.
+The figures come from its progress lines and from the nodes' logs. The strip loss was never reached.
+
+**1. The aging collapsed.** It keeps 256 writes per board in flight, with twenty times a board's limits. The one VM that I watched sent 30,000 a second for 40 s, and then about 40 for the remaining 100 s.
+Its cores were 93% busy, its boards declared packet loss, and hosts lost their cells as `HostFailed` and `NoMajority`. On seven VMs the same aging runs at 36,000 a second.
+The tunnel between the VMs is the likely first limit, since it relays most packets once and one blocked peer stops a thread's seven streams. That was not measured. That the site did not recover is the swarm's fault too.
+
+**2. On new disks, 400,000 messages/s ran for 100 s,** with 0.2 to 0.4% late. Then 570 nodes were killed for memory, most of them within 35 s.
+
+| s | Event |
+| --- | --- |
+| 0 | Two boards of one VM declare `slow_link`, with delays of 81 and 100 ms. |
+| 0.4 | Their neighbors have begun to take 4,000 cells over. The first reports memory pressure. |
+| 2 to 3 | Six have exhausted their memory, at 39.5 MiB. Their elections take 1 to 4 s, they take each other's cells as `HostFailed`, and they lose them again. |
+| 12 to 13 | Three are killed, with 38 to 40 MiB of heap and 20 to 22 MiB of mapped files. |
+| 17 to 45 | Each kill loads six further neighbors and moves 30 devices. Up to 64 nodes are killed in a second. |
+
+One board had 256 idle connections from the testbed's 64 machines, four each, and was at `--max-connections`, so devices that reconnected were refused. On seven VMs that would be 28.
+What they and the 1,000 peers take of the heap is not known. Most boards had used less than the 35 MiB of the first pressure, where 96 boards use about 27.
+
+The defect does not depend on those connections: **a saturated successor's heap grows beyond its exhaustion, and the kill of one board is enough load to kill a neighbor.**
+
+What to do next, in this order:
+
+1. Reproduce it on 30 boards, with about 5 MiB less memory and `delay_ms = [60, 80]` on two boards, under a heap profiler. What grows from 35 to 42 MiB is not known.
+2. A delay of 80 ms for 3 s need not move 2,000 quiet cells. The [cost of a move](host-balancing.md#the-cost-of-a-move) applies only to invitations, and not to the relief of a degraded host.
+   Since these runs, unused cells wait while their successor has 32 values to load; the first 192 elections do not.
+3. In the testbed, close the connections of the setup, and limit the aging by its rate per machine.

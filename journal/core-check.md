@@ -37,7 +37,7 @@ The history had no `overloaded`, packet loss, degraded board or power loss. It i
 
 ## Changed tests
 
-`measure_takeover` is weaker: it no longer counts readahead, which it bounds by the other reads. A takeover may thus read up to twice as much.
+`measure_takeover` is weaker: it no longer counts readahead, which it bounds by the other reads. A takeover may thus read up to twice as much. It has since been restored: only the bytes of a base within a block that was read ahead are subtracted.
 A dedicated host now keeps an unused cell, so `other_cells_leave_a_briefly_congested_host` expects two cells instead of one, and
 `node_that_gave_up_every_used_cell` expects the directory cell. Both still compare exactly.
 The simulator's convergence accepts a degraded preferred host, but `verify_run` still requires each cell's return.

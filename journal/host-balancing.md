@@ -87,3 +87,9 @@ An invited successor now also loads the value before the host pauses. `briefly_s
 
 **The 450 takeovers without a fault in that run were not hand-overs,** as I had assumed. They came in bursts of 60 to 150 within one sample, with no degraded member.
 That matches a board that stops for 400 to 600 ms, and loses the cells that get a request meanwhile. The run kept no logs, so the pauses are inferred.
+
+On 96 boards, [the rule](takeover-cost.md#results) left 39 to 168 hand-overs in the 100 s after a strip loss, of 448 to 580.
+
+With ten seeds, `slower_board_sheds_some_cells_before_it_is_congested` then failed twice. Once no cell had ten messages within 5 s, because the first 2 s pass before a board counts as slower.
+The count now starts with about those 2 s. And once a cell returned, in the one pass in which both the board's utilization and the cell's rate were low by chance.
+Spare CPU must now last for 1.5 s, as a congestion must. That test then passed with 20 seeds. The new test passed with 19, and moved one cell in the other. Neither change was run on boards.

@@ -69,3 +69,26 @@ one such load occupied the load thread for 0.6 to 1.1 s. So nothing expensive no
 
 The first version skipped a pre-vote on the reports alone. A first successor that was down with the host, and returns alone, gets those reports too. It then deposed the new host in every cell, with a stale value.
 No simulation showed that, because it only costs time; I found it by reading. A node must now also win the pre-vote of one of that host's cells, and lose none to another host.
+
+## Results
+
+Ninety-six boards on seven VMs, on disks aged for 3,600 s. Each run restarted them, lasted 200 s, and lost a strip of two at 100 s. The runs are in their order.
+Both builds are profile-guided. *Before* is 982204f7, which already has the smaller executable and lets PUBACKs pass after 150 ms. *After* adds this page's changes
+and [the cost of a move](host-balancing.md#the-cost-of-a-move). It lacks the pre-vote of three cells, and that file's later changes.
+
+| Build | Steal, % | Late before; after the fault, % | Worst window, % | Failover: median; worst, s | Hand-overs in the last 100 s | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| After | 4 | 0.12; 0.11 | 0.15 | 1.4; 2.5 | 39 | 51 |
+| Before | 2 | 0.11; 0.20 | 0.30 | 1.8; 4.4 | 580 | 52 |
+| After | 4 | 0.12; 0.18 | 0.27 | 1.7; 4.1 | 110 | 53 |
+| Before | 8 | 0.20; 0.16 | 0.32 | 2.1; 4.2 | 448 | 54 |
+| After | 11 | 0.22; 0.17 | 0.44 | 2.1; 4.4 | 168 | 53 |
+| Before | 15 | 0.21; 0.67 | **1.28** | 2.3; 9.8 | Not counted | 55 |
+
+All three runs with the changes hold the load, and have a third of the hand-overs or fewer. **Their gain in failover is within the noise of the VMs,** and the parts were not measured one by one.
+Most of the way from 6.6 s came from the other changes and from the profile. Only the first run began without two boards that had to catch up.
+
+## What stands in the way of 2 s
+
+The CPU of the slowest successor. Nine cells in ten answered within 1.9 to 3.1 s. The VMs' median boards used from 41 to 66% of their quota, and 164 ms take 1.4 to 2.4 s of the rest.
+The last tenth probably belongs to the successors on the slowest VM; it was not traced. A target of 2 s needs about half of the work, so the next step is to load only the pages of the first run.

@@ -21,6 +21,8 @@ With 2,000 cells, a board loads a value for about every second message and has l
 
 None: it needs a cheaper message. The run was not repeated after the fix of K29.
 
+With the partitioned store, 96 boards hold the rate. On 1,000, two degraded boards started [a cascade of kills for memory](../company.md#1000-boards), which has no test yet.
+
 ## Cost
 
 None.
