@@ -492,7 +492,9 @@ impl HealthMonitor {
             Some(SlowCpu) => self.utilization.rate > RECOVERED_UTILIZATION,
             _ => self.has_lasted(self.starved_since),
         };
-        let max_utilization = self.utilization.rate / PEER_DELAY_FACTOR as f32;
+        // Busier peers would reach their own quota with this node's cells, and get the verdict in turn.
+        let max_utilization =
+            self.utilization.rate.min(STARVED_UTILIZATION) / PEER_DELAY_FACTOR as f32;
         is_busy
             && self.has_more_work_than_peers() == Some(false)
             && self

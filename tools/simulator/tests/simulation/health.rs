@@ -650,6 +650,20 @@ pub fn briefly_slower_board_keeps_its_rarely_used_cells() {
     site.finish_run(&[]);
 }
 
+/// Peers that are this busy would reach a board's quota with the cells of a degraded one.
+#[test]
+fn slower_board_among_busy_peers_is_not_degraded() {
+    let mut site = Site::with_uniform_load(create_parameters(7), 36);
+    site.ingresses.retain(|&node| node != 3);
+    site.simulation
+        .set_board_fault(3, BoardFault { cpu_slowdown: Some(4.5), ..BoardFault::default() });
+    for _ in 0..10 {
+        site.run_load(SECOND);
+        assert_eq!(site.get_cause(3), None);
+    }
+    site.finish_run(&[]);
+}
+
 #[test]
 fn board_with_a_slow_cpu_takes_back_only_the_cells_that_it_can_serve() {
     let mut site = Site::with_uniform_load(create_parameters(7), USUAL_RATE);
