@@ -82,5 +82,5 @@ at its ingress the p99 is under 150 ms. That is an inference, because no trace f
 ## Does a slow host hold back messages for healthy ones?
 
 Not their execution. In two runs at 204,000/s with slow VMs, an ingress's window was full in 0.2 to 2.2% of its intervals, and a third of its hosts were congested in at most 0.3%.
-But MQTT requires PUBACKs in the order of the publishes, so they wait for up to 1 s behind a slow one. A device has 5.6 cells. While the 5% of the boards on one VM were slow, 10 to 16% of the
+But we sent PUBACKs in the order of the publishes, which [MQTT does not require](acknowledgement-order.md), so they waited for up to 1 s behind a slow one. A device has 5.6 cells. While the 5% of the boards on one VM were slow, 10 to 16% of the
 messages of the devices on every other VM were late. One saturated host among 300 therefore makes up to 2% late, and only [moving its cells](host-balancing.md) helps.
