@@ -13,14 +13,15 @@ A node builds from a git URL, and keeps running while a package replaces its fil
 
 | Check | Result |
 | --- | --- |
-| 3,000 random schedules from seed 196335504813696, with the failure reports and the ordered loads | No failure |
+| 3,000 random schedules from seed 196335504813696, with the failure reports and the ordered loads; 2,000 from seed 118080941769774, with the last changes to the balancer and to health | No failure |
 | The store's tests with `SEED_FACTOR=8`, which include a power loss at every step | No failure |
 | A rollback check in which only peers that are no witnesses answer. No random schedule has enough nodes for it. | It takes the whole 2.4 s. The new `node_waits_for_silent_witnesses` passes on ten seeds, and fails with a limit of 1 s. |
 | `cargo install --locked --git`, with a space and a comma in the target directory | It builds, with 13.7 MiB of code in the ordered section. |
 | Three nodes of that build, whose file was replaced by 0.5.0's and then evicted from the page cache as far as it was unmapped | Their first deployment, a checked load, a backup and the stop succeeded. |
 | The build script and the unmapping in a small program, on x86-64 | They work with lld and GNU ld, statically linked, without PIE, and with segments aligned to 64 KiB. Gold refuses the script, as documented. |
+| An `arm64` release build, with `scripts/test-architectures` | It has 11.4 MiB in the ordered section, and hosted cells under qemu. |
 
-No `arm64` executable was linked with the script, and the profile-guided build was not run.
+The profile-guided build was not checked.
 
 ## Open
 
@@ -41,7 +42,10 @@ Giving a restarted node's own cells to the queue of takeovers would fix it. That
 **`status` with 40,000 replicas** took 18 to 42 ms of the event loop's CPU time on x86-64, in three calls. A board with 145,000 may pause for most of a second; that was not measured.
 
 **The node that was killed in target C** needs no row of its own. Its last sample shows a fold, a fold's peak has fallen by 7 MB under a test, and the executable takes 10 MiB less.
-The cause is still an inference until that run of 300 boards is repeated.
+The cause is an inference, but [the next run of 300 boards](heals-and-blackouts.md#target-c) peaked at 54 MiB.
+
+Bursts still kill nodes, however: [570 among 1,000 boards](company.md#1000-boards), which have their own row. Reading suggests three changes for a heap profile of that case; none was measured.
+A takeover may run 256 loads beside the usual 32, also while memory is exhausted. Their wait no longer slows admission. And one partition may fill the whole cache of chunks whatever the shortage.
 
 **The unmapping covers the gaps between segments.** That is harmless while the executable lies below the area of `mmap`, or has no gaps, as in every packaged build.
 A static PIE whose segments are aligned to more than a page could have heap in such a gap, and a compressed executable has no file to return from.
