@@ -49,8 +49,11 @@ A board that had started early and was four times slower had once taken 240 devi
   Cells whose majority returned before 27.5 s took at most 2.98 and 3.61 s. `known_issue_returning_majority_waits_for_a_witness_that_has_just_failed` shows the wait.
 - **The heal.** The last calls wait in the queue of an ingress that is at its quota for about 3 s, because it has many devices or a slow VM. Only less CPU time per reconnected device and per resumed call would shorten that.
 
-In the last row, the check of relay commands counted 1 of 4,143 as skipped in one blackout, and 2 of 3,444 and 1 of 3,421 in the heals. Earlier runs had none. **This was not traced.** A subscription that is acknowledged while its cell
-is unavailable starts at the cell's later value, and the check ignores that retained value, which could explain it.
+In the last row, the check of relay commands counted 1 of 4,143 as skipped in one blackout, and 2 of 3,444 and 1 of 3,421 in the heals. Earlier runs had none. They are values, not one-shot commands.
+
+One such case was logged in a heal of 168 boards; eight other runs of 24 or 168 boards had none. The relay got nothing for 10 s, then the cell's current value with the retain flag, which was 0.4 s newer than the missing one, and 3 s later a live value.
+Only a new subscription sends that flag, so the relay had apparently reconnected, and its final state was right. But the load generator had recorded no second SUBACK by then, so the check blamed the old subscription.
+**Why that SUBACK was missing or late is not known,** and no test shows it. The next step is to log the relay's connections and SUBACK packets in `relay_log.rs`.
 
 ## What failed
 
@@ -77,7 +80,7 @@ A board with a quarter of its quota often had no verdict, and 4% of its cells' m
 Its utilization was 0.6 to 1.0, and its peers' 0.07. The verdict now compares those. With a threshold of 0.7, four of five such boards had it after 2.7 to 3.2 s. The fifth stayed at 0.6 for 19 s, so the threshold is 0.5.
 
 **That rule made target B collapse.** It had been tested only at C's load. In B, whose median utilization is 0.25, every board at its quota got the verdict and gave all its cells to its neighbors, which then followed:
-30 to 55% of the messages were late. It must apply only while the peers have room.
+30 to 55% of the messages were late. It now applies only while the peers' median is below 0.17. The run of target C below preceded that limit; its median is about 0.07.
 
 ## Tests that were weaker or marginal
 
