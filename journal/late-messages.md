@@ -146,6 +146,16 @@ Phases of 29631 complete traces, of 29631 acknowledged ones, in ms:
 That VM was then idle for only a tenth of the time, and 12 to 61% of its devices' messages were late. Its boards' mean queue delay was at most 17 ms in the samples. The time went before and between them: 32 ms for a hop
 instead of 15, and 47 ms for a PUBACK instead of 10. So its tunnel and its load generator, which share its cores, were a large part of the cause. A burst at 420 s, with 2% late on the other VMs, was not explained.
 
+## With rules
+
+The same build and VMs, at 360,000/s for 600 s. All 218 million acknowledged writes were verified, and no subscribed relay missed one of 2.2 million commands.
+
+| Late before; after the fault | Windows held | Worst window | Worst failover | µs per message | % of the quota | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.53; 0.56% | 361 of 571 | 3.42% | 1.91 s | 121 | 75 | 47.7 |
+
+**It is missed too.** In 43 of 57 periods of 10 s, one VM had over 30% steal time. Up to 79% of its devices' messages were then late, and mostly 0.05 to 0.2% of those on the other VMs. In the other 14 periods, at most 0.8% of all were late.
+
 ## Against 0.5.0
 
 Alternating runs of 70 s without a fault, on the same VMs and with the same new build. 0.5.0 is a plain release build. Each run has a second rate from 35 s on. One VM had 28 to 54% steal time in every run.
@@ -163,7 +173,18 @@ On the median VM it is about as late at 240,000/s as 0.5.0 at 160,000, which sug
 ## A cascade of verdicts
 
 A later build, 00d43145 with the cost of a move, collapsed before its fault: 30 to 55% were late on 25 VMs, and 15 to 60% with rules on 20. Both runs were stopped.
-The eight VMs whose logs were read had 23 to 58 verdicts of degradation each, and four of them had had none in the run above.
+In about six minutes they had 816 and 677 verdicts of degradation. The four VMs whose earlier logs were read had had none in the run above.
 
 That build declares a board degraded at [three times its peers' utilization](heals-and-blackouts.md#slow-cpus). Under a quota the utilization is not linear, so at this load any board near its quota has that.
 Its neighbors then get all of its cells, whether or not they have room, and reach their own quota. The rule now also needs a median below 0.17, which is about half of the quota.
+
+With that, the same 25 VMs had 49 verdicts in 270 s, 46 of them on four VMs, and no collapse. That run was **not held: 3.1% were late before its fault and 6.6% after it.** It lasted 300 s, had a build without link-time optimization
+on a quota of 0.24, and was stopped before its final check of the counters. The mean steal time was 14%, and in every 10 s one VM had over 40%. So it does not show whether the rule still costs anything.
+
+## Open
+
+- **Run both forms of target B again,** with `scripts/build-release` of the final commit. No such build has run with the corrected rule. Replace each VM that has over 25% steal time under load first.
+  With 25 VMs, a lost board's devices still move to two boards; with 30 they would spread further, which is an easier scenario.
+- If verdicts of `slow_cpu` recur there, the median of as few as two reports is the first suspect. Target C was not run with the new bound, and its peak is near it.
+- `device-site` with `blackout` had 1 skipped command of 4,143, and with `three-way-partition` 2 of 3,444. They were not traced, and the check was left as it is. The guess is a subscription that is
+  confirmed while its cell has no majority, and that later starts at the current value. Log the retain flag of the delivery that precedes a skip to decide that.
