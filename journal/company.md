@@ -231,6 +231,10 @@ What they and the 1,000 peers take of the heap is not known. Most boards had use
 
 The defect does not depend on those connections: **a saturated successor's heap grows beyond its exhaustion, and the kill of one board is enough load to kill a neighbor.**
 
+The trigger alone already breaks the load on 96 boards. Two of them got `delay_ms = [60, 80]` for 10 s, in one run of 60 s per build, at 13 and 15% steal time.
+With and without [the cheaper takeovers](takeover-cost.md#results), the worst window had 7.6 and 7.3% late, and over 1% stayed late for the 20 s that the runs lasted after the delay.
+Loads continued at 130 to 320 a second, also when few cells moved; what needed them was not traced. No node was killed, at peaks of 55 MiB. A lost strip costs less than that.
+
 What to do next, in this order:
 
 1. Reproduce it on 30 boards, with about 5 MiB less memory and `delay_ms = [60, 80]` on two boards, under a heap profiler. What grows from 35 to 42 MiB is not known.
