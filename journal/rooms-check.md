@@ -33,7 +33,7 @@ Wildcard devices missed 4 doses there, which were reported as `unconfirmed`.
 | The control loop without wills | Looser, and restored by the new test of wills. Its paho clients do not wait for the node to close the socket, so they would still race with the write. |
 | The simulator's runs with zones, the storage model, and the site's verdict | Not looser. A run with zones spares the nodes that a zone needs for its replicas. |
 | `cell_of_a_node_stays_in_its_zone_and_returns_to_that_node` | It failed at 3 of 40 other seeds. A follower that got a repeated first request hosted the new cell for up to 4.6 s, while the node was still `Starting`. It now checks the config at once, and the host after 6 s. |
-| `test_a_value_that_waits_for_a_command_delays_no_other_cell` | [Still looser](changed-tests.md). |
+| `test_a_value_that_waits_for_a_command_delays_no_other_cell` | [Looser](changed-tests.md) then, and [restored later](heals-and-blackouts.md). |
 
 ## Open
 
