@@ -35,6 +35,7 @@ mod reply_memory;
 mod run_forecast;
 mod send_graphs;
 mod sender_log;
+mod sender_log_history;
 mod sends;
 mod session_quota;
 mod sinks;
