@@ -13,8 +13,8 @@ use cellswarm_types::{
 
 use crate::copied_filters::has_later_change;
 use crate::queue::{
-    ConsumerState, Entry, Exchange, History, MAX_STORED_EXCHANGE_COUNT, PendingRequest, Queue,
-    Registration, Stage,
+    ALL_TOPICS_HASH, ConsumerState, Entry, Exchange, History, MAX_STORED_EXCHANGE_COUNT,
+    PendingRequest, Queue, Registration, Stage,
 };
 use crate::selection::{Origin, Selection, resume_legacy_exchange};
 use crate::stream::format_gap_topic;
@@ -452,6 +452,10 @@ impl Delivery {
         for exchange @ Exchange { token, topic_hash, stage, .. } in
             std::mem::take(&mut queue.state.exchanges)
         {
+            if topic_hash == ALL_TOPICS_HASH {
+                // A later event may have left, so one finished placeholder replaces the command's entries.
+                queue.entries.retain(|entry| entry.get_token() != token || entry.is_exchange());
+            }
             let mut entries = queue.entries.iter_mut().filter(|entry| entry.get_token() == token);
             let is_withheld = |entry: &Entry| entry.stage == Stage::Withheld;
             match entries.find(|entry| entry.topic_hash == topic_hash || is_withheld(entry)) {

@@ -3,16 +3,19 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU16;
 
+use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{CellId, CellName, DeliveryStage, Event, FencingToken, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::lost_reports::GapReports;
 use crate::packet_ids::Block;
 use crate::selection::Origin;
-use crate::{DropCause, FilterStart, GroupStart, Message, Qos, STALL_TIMEOUT};
+use crate::{DropCause, FilterStart, GroupStart, Message, Qos, STALL_TIMEOUT, hash_topic};
 
 /// Bounds the size of a consumer.
 pub(crate) const MAX_STORED_EXCHANGE_COUNT: usize = 32;
+/// The [`Exchange::topic_hash`] of a command that was passed while its topics were unknown.
+pub(crate) const ALL_TOPICS_HASH: u64 = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QueueKey {
@@ -108,7 +111,12 @@ impl Entry {
             _ => DeliveryStage::Published,
         };
         let packet_id = self.packet_id.filter(|_| self.stage != Stage::Finished);
-        Some(Exchange { token: self.get_token(), topic_hash: self.topic_hash, stage, packet_id })
+        // The placeholder of a resumed exchange has the hash of that exchange instead.
+        let has_unknown_topics = self.is_placeholder
+            && self.topic_hash == hash_topic(&self.message.topic)
+            && !is_mutation_active("pass_command_on_one_topic");
+        let topic_hash = if has_unknown_topics { ALL_TOPICS_HASH } else { self.topic_hash };
+        Some(Exchange { token: self.get_token(), topic_hash, stage, packet_id })
     }
 
     /// Lets another connection send the command, unless this one has.

@@ -303,3 +303,40 @@ fn known_issue_wildcard_of_an_absent_device_returns_with_earlier_commands() {
     let is_executed = world.devices[0].client.executed.contains(&dose);
     assert!(!is_executed, "the device has executed the dose from between its filters");
 }
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "invariant 2")]
+fn passed_command_needs_an_exchange_for_all_topics() {
+    cellswarm_types::mutation::set_active_mutation(Some("pass_command_on_one_topic"));
+    command_that_was_passed_behind_an_open_exchange_is_not_sent_later();
+}
+
+#[test]
+fn command_that_was_passed_behind_an_open_exchange_is_not_sent_later() {
+    let [dose_key, feed_key] =
+        ["dose", "feed"].map(|name| FilterKey { cell_index: Some(0), name: Some(name) });
+    // Each count ends the second connection at another step.
+    for (seed, tick_count) in (0..4).flat_map(|seed| (295..320).map(move |count| (seed, count))) {
+        let mut world = World::new(seed, RELIABLE, 1, 200);
+        world.subscribe_filter(dose_key);
+        world.connect_device(0, true);
+        world.run_for(1);
+        // The second connection knows only the filter that the client then adds.
+        world.site.record.outage_end = Timestamp(u64::MAX);
+        let stored_filters = std::mem::take(&mut world.site.record.filters);
+        let device_filters = std::mem::take(&mut world.devices[0].filters);
+        world.connect_device(0, false);
+        world.subscribe_filter(feed_key);
+        world.run_tick();
+        for name in ["dose", "feed", "dose", "feed"] {
+            world.emit_event(0, name, false, None);
+        }
+        (0..tick_count).for_each(|_| world.run_tick());
+        world.devices[0].connection = None;
+        world.site.record.filters = stored_filters;
+        world.devices[0].filters.extend(device_filters);
+        world.end_faults();
+        world.run_for(5);
+    }
+}
