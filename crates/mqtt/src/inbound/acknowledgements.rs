@@ -63,28 +63,29 @@ impl PublishQueue {
         if !is_oldest_stalled {
             link.request_wake(oldest_time + MAX_BLOCKING_TIME);
         }
-        let (mut index, mut blocked_cells, mut passes_qos_1) = (0, BTreeSet::new(), false);
+        let (mut index, mut blocked_cells, mut is_out_of_order) = (0, BTreeSet::new(), false);
         while let Some(pending) = self.pending.get(index) {
             let (qos, cells) = (pending.publish.qos, &pending.progress.called_cells);
+            let needs_acknowledgement = qos != QoS::AtMostOnce;
+            let is_stalled = is_oldest_stalled && link.now >= pending.stall_time;
             // Other publishes may gain cells.
             let has_known_cells = matches!(pending.route_state, RouteState::Accepted);
-            let may_pass =
-                !(qos == QoS::AtLeastOnce && passes_qos_1 && self.resends.requires_order())
-                    && (is_oldest_stalled
-                        || qos != QoS::ExactlyOnce
-                            && !cells.iter().any(|cell| blocked_cells.contains(cell)));
+            let is_reordering = needs_acknowledgement && is_out_of_order;
+            let may_pass = !(is_reordering && self.resends.requires_order())
+                && (is_oldest_stalled || qos != QoS::ExactlyOnce)
+                && !cells.iter().any(|cell| blocked_cells.contains(cell));
             if may_pass && self.settle_publish(link, index) {
-                if passes_qos_1 && qos == QoS::AtLeastOnce {
+                if is_reordering {
                     self.resends.record_reordering(&self.pending[index].publish, link.now);
                 }
                 self.finish_publish(link, index);
                 continue;
             } else if !is_oldest_stalled && !has_known_cells {
                 return;
-            } else if !is_oldest_stalled {
+            } else if !is_stalled {
                 blocked_cells.extend(self.pending[index].progress.called_cells.iter().copied());
             }
-            passes_qos_1 |= qos == QoS::AtLeastOnce;
+            is_out_of_order |= needs_acknowledgement;
             index += 1;
         }
     }

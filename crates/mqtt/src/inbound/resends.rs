@@ -4,8 +4,9 @@
 //! cross the PUBACK on the network, or wait in the socket while the connection is throttled. The
 //! node cannot observe a delay in the network, so it records every acknowledgement.
 //!
-//! espMqttClient ignores a PUBACK that is out of order, and all later ones, and resends those publishes
-//! after 10 s. Only such a client gets a second PUBACK. See journal/acknowledgement-order.md.
+//! espMqttClient ignores a PUBACK or PUBREC that is out of order, and all later ones, and resends those
+//! publishes after 10 s. Only such a client gets a second PUBACK. See
+//! journal/acknowledgement-order.md.
 //!
 //! # Invariant
 //!
@@ -28,7 +29,7 @@ const MAX_GENERATION_LENGTH: usize = 2048;
 /// A resend that crosses its PUBACK arrives sooner after it, unless the connection is throttled.
 const MIN_IGNORED_DURATION: Duration = Duration::from_secs(5);
 
-/// How the client has treated the first PUBACK that passed an earlier publish.
+/// How the client has treated the first acknowledgement that passed an earlier publish.
 #[derive(Default, PartialEq)]
 enum ReorderingState {
     #[default]
@@ -64,7 +65,7 @@ impl ResendFilter {
         }
     }
 
-    /// Call it when the PUBACK of `publish` passes an earlier publish that needs one.
+    /// Call it when the acknowledgement of `publish` passes an earlier publish that needs one.
     pub fn record_reordering(&mut self, publish: &Publish, now: Instant) {
         if self.reordering == ReorderingState::Untested {
             self.reordering = ReorderingState::Sent { key: build_key(publish), sent_at: now };
@@ -82,7 +83,7 @@ impl ResendFilter {
         }
     }
 
-    /// True if the client has ignored a PUBACK that was out of order.
+    /// True if the client has ignored an acknowledgement that was out of order.
     pub fn requires_order(&self) -> bool {
         self.reordering == ReorderingState::Ignored
     }
