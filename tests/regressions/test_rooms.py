@@ -22,7 +22,7 @@ from device_history import (
 )
 from fault_swarm import FaultSwarm
 from known_issues import check_known_issue, known_issue
-from raw_client import DISCONNECT, PUBACK, encode_packet, encode_strings
+from raw_client import DISCONNECT, PUBACK, SUBACK, decode_publish, encode_packet, encode_strings
 from support import ONE_SHOT, pause_nodes, wait_until
 from test_delivery_faults import UNSUBACK, UNSUBSCRIBE, map_concurrently, wait_for_record
 from test_resumption_cancels_commands import expect_payloads
@@ -341,6 +341,34 @@ def test_an_open_exchange_cancels_no_command_when_a_session_resumes_in_a_cut_off
             lambda client: client.receive_payloads_until("1", "3"), clients
         )
     assert [sorted(history) for history in histories] == [["1", "2", "3"]] * len(clients)
+
+
+def test_a_session_that_resumes_while_its_zone_has_no_majority_regains_its_filters(
+    swarm, connect_raw
+):
+    def receive_level(client_index):
+        """A client that is disconnected connects again, and does not subscribe."""
+        while packet := clients[client_index].receive_packet():
+            if packet[0] != SUBACK:
+                assert decode_publish(*packet).payload == "1"
+                return
+        assert connect_raw(CLIENT_IDS[client_index], index).receive_payloads_until("1") == ["1"]
+
+    room, index = select_zone(swarm, ZONES[0]), list_indexes(swarm, ZONES[0])[0]
+    clients = [connect_raw(client_id, index) for client_id in CLIENT_IDS]
+    for client in clients:
+        client.add_subscription("out/bed-0/level", 1)
+    map_concurrently(wait_for_record, clients)
+    for client in clients:
+        client.close_socket()
+    with cut_off_zones(swarm, ZONES[:1]):
+        with pause_nodes(room.nodes[1:4]):
+            clients = map_concurrently(lambda id: connect_raw(id, index), CLIENT_IDS)
+            # The new filter must not replace the zone's copy of the earlier one.
+            for client in clients:
+                client.send_subscribe(["out/bed-0/rinse"], 1)
+        room.emit_events("bed-0", ("level", 1))
+        map_concurrently(receive_level, range(len(clients)))
 
 
 def test_a_version_5_gateway_keeps_serving_the_cells_of_its_cut_off_zone(swarm, connect_device):

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{CellError, ErrorCode};
-use futures_util::future::OptionFuture;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture};
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet, PublishAck, PublishAck2};
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -24,7 +25,7 @@ use crate::inbound::{CALL_TIMEOUT, Intake, PublishQueue};
 use crate::outbound::{Outbound, SessionCopy};
 use crate::output_memory::OutputMemory;
 use crate::session::{Session, Signal};
-use crate::session_store::{EntryKey, RecordEvent, RecordWriter};
+use crate::session_store::{EntryKey, RecordEvent, RecordWriter, ZoneCopy};
 use crate::termination::Termination;
 use crate::wire::{CloseReason, FixedHeader, PacketStream, is_failure_code};
 
@@ -136,6 +137,8 @@ pub struct Connection {
     read_state: ReadState,
     /// Set while the filters are unknown, and the client has neither subscribed nor published.
     first_use_deadline: Option<Instant>,
+    /// Set while the session has resumed without any copy, and its zone has yet to answer.
+    zone_read: Option<BoxFuture<'static, Option<ZoneCopy>>>,
 }
 
 pub fn convert_record_error(error: CellError) -> CloseReason {
@@ -161,7 +164,10 @@ impl Connection {
         });
         let has_unknown_filters =
             outbound.is_none() && link.session.relies_on_stored_session.load(Ordering::Relaxed);
+        let Session { server, client_key, lacks_zone_copy, .. } = &*link.session;
         Self {
+            zone_read: (lacks_zone_copy.load(Ordering::Relaxed))
+                .then(|| server.clone().wait_for_zone_copy(*client_key).boxed()),
             first_use_deadline: has_unknown_filters.then(|| link.now + FIRST_USE_TIMEOUT),
             last_read_time: link.now,
             last_ping_response_time: link.now,
@@ -219,6 +225,7 @@ impl Connection {
         }
         self.check_keep_alive()?;
         self.check_first_use()?;
+        self.check_zone_copy(context)?;
         let was_write_blocked = !self.link.packets.has_write_capacity();
         _ = self.link.packets.poll_flush(context);
         if self.poll_record(context)?
@@ -476,6 +483,24 @@ impl Connection {
         }
         self.link.request_wake(*deadline);
         Ok(())
+    }
+
+    /// Fails once the zone proves to have filters that this connection lacks. The next one loads them.
+    fn check_zone_copy(&mut self, context: &mut Context) -> Result<(), CloseReason> {
+        self.zone_read.take_if(|_| self.link.record.is_loaded());
+        let Some(Poll::Ready(copy)) = self.zone_read.as_mut().map(|read| read.poll_unpin(context))
+        else {
+            return Ok(());
+        };
+        self.zone_read = None;
+        let is_known = |text: &str| {
+            self.outbound.as_ref().is_some_and(|outbound| outbound.subscriptions.has_filter(text))
+        };
+        if copy.iter().flat_map(|copy| &copy.filters).all(|(text, ..)| is_known(text)) {
+            return Ok(());
+        }
+        let message = "the session's filters were unavailable at CONNECT; connect again";
+        Err(CloseReason::new(DisconnectReasonCode::ImplementationSpecificError, message))
     }
 
     fn check_keep_alive(&mut self) -> Result<(), CloseReason> {

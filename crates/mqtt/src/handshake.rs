@@ -311,7 +311,9 @@ async fn open_session(
         };
         let read_zone_copy = may_resume.then(|| server.read_zone_copy(session.client_key));
         let (outcome, zone_copy) = tokio::join!(claim_record, OptionFuture::from(read_zone_copy));
-        let (clock, zone_copy) = (server.control.node().read_clock(), zone_copy.flatten());
+        let is_zone_unavailable = matches!(zone_copy, Some(Err(_)));
+        let zone_copy = zone_copy.and_then(Result::ok).flatten();
+        let clock = server.control.node().read_clock();
         let is_zone_copy_newer = |owner: Option<Owner>, copy: &ZoneCopy| {
             owner.is_none_or(|owner| owner.epoch <= copy.epoch)
         };
@@ -363,6 +365,8 @@ async fn open_session(
                     is_present && (needs_record || record_copy.is_none()),
                     Ordering::Relaxed,
                 );
+                let lacks_zone_copy = is_present && is_zone_unavailable && record_copy.is_none();
+                session.lacks_zone_copy.store(lacks_zone_copy, Ordering::Relaxed);
                 (
                     request.assign_provisional_epoch()?,
                     is_present,

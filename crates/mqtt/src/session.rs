@@ -148,6 +148,8 @@ pub struct Session {
     pub has_client_id: bool,
     /// True if CONNACK reported a session without the record, and the client has not subscribed since.
     pub relies_on_stored_session: AtomicBool,
+    /// True if CONNACK reported a session although neither a replica of the record nor the zone answered.
+    pub lacks_zone_copy: AtomicBool,
     signals: Arc<Signals>,
 }
 
@@ -184,6 +186,7 @@ impl Session {
             client_label,
             has_client_id,
             relies_on_stored_session: false.into(),
+            lacks_zone_copy: false.into(),
             signals,
         }
     }

@@ -1,5 +1,6 @@
 //! Keeps the [`ZoneCopy`] of a persistent session current, and deletes those of the zones that it has left.
 
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -121,11 +122,18 @@ impl ZoneWriter {
             copy.filters.push((text, StoredFilter { options: state.options, start_time }, source));
         }
         let (control, client_key) = (link.session.server.control.clone(), link.session.client_key);
+        let is_unread =
+            link.session.lacks_zone_copy.load(Ordering::Relaxed) && !link.record.is_loaded();
         let write = async move {
             // The end of the connection is its last write, which a delayed one must not replace.
             let get_order = |copy: &ZoneCopy| (copy.epoch, copy.disconnect_time.is_some());
             let is_replaced = |stored: Option<&ZoneCopy>| {
-                stored.is_none_or(|stored| get_order(stored) <= get_order(&copy))
+                stored.is_none_or(|stored| {
+                    // No filter is lost only because this connection could not read it.
+                    get_order(stored) <= get_order(&copy)
+                        && (!is_unread
+                            || stored.filters.iter().all(|(text, ..)| copy.has_filter(text)))
+                })
             };
             replace_zone_copy(&control, (&zone, client_key), Some(&copy), is_replaced).await
         };

@@ -8,6 +8,7 @@
 //! entry, and no UNSUBACK is sent while one of those still has the filter.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,18 +18,21 @@ use cellswarm_types::{
     CellError, CellName, ClockInstant, ClockReading, ErrorCode, KeyState, Operation, SwarmTime,
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{ClientKey, EntryKey, TOKEN_HASH_BYTES, decode_value, encode_value, scan_cell};
 use crate::MqttServer;
 use crate::announcements::Announcement;
 use crate::epoch::ConnectionEpoch;
 use crate::outbound::{FilterSource, StoredFilter};
-use crate::retry::{OPERATION_TIMEOUT, retry_transient};
+use crate::retry::{OPERATION_TIMEOUT, compute_retry_delay, retry_transient};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A full cell loses this fraction of the entries of its largest token.
 const EVICTION_DIVISOR: usize = 4;
+
+/// The zone's cell has not answered within [`READ_TIMEOUT`].
+pub(crate) struct ZoneUnavailable;
 
 /// This format is stored.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -58,6 +62,10 @@ impl ZoneCopy {
         let expiry_ms = u64::from(self.expiry_seconds) * 1000;
         expiry_ms > 0
             && self.disconnect_time.is_none_or(|time| clock.get_remaining_ms(time, expiry_ms) > 0)
+    }
+
+    pub fn has_filter(&self, text: &str) -> bool {
+        self.filters.iter().any(|(other, ..)| **other == *text)
     }
 
     /// Counts the filters of a SUBSCRIBE that the record may lack.
@@ -136,19 +144,39 @@ pub async fn replace_zone_copy(
 }
 
 impl MqttServer {
-    /// Returns the client's entry in this node's zone, if that answers. This node then knows of each
-    /// clean start in its zone.
-    pub(crate) async fn read_zone_copy(&self, client_key: ClientKey) -> Option<ZoneCopy> {
-        let zone = self.control.node().get_zone()?;
+    /// Returns the client's entry in this node's zone. This node then knows of each clean start in its zone.
+    pub(crate) async fn read_zone_copy(
+        &self,
+        client_key: ClientKey,
+    ) -> Result<Option<ZoneCopy>, ZoneUnavailable> {
+        let Some(zone) = self.control.node().get_zone() else { return Ok(None) };
         let entry = timeout(READ_TIMEOUT, read_entry(&self.control, &zone, client_key)).await;
-        let copy: ZoneCopy = decode_value(&entry.ok()?.ok()??).ok()?;
+        let entry = entry.ok().and_then(Result::ok).ok_or(ZoneUnavailable)?;
+        let Some(copy) = entry.and_then(|entry| decode_value::<ZoneCopy>(&entry).ok()) else {
+            return Ok(None);
+        };
         let announcement = Announcement {
             min_session_epoch: copy.session_epoch,
             persistent_epoch: if copy.expiry_seconds > 0 { copy.epoch } else { Default::default() },
             ..Announcement::default()
         };
         self.announcements.insert_announcement(client_key, announcement);
-        Some(copy)
+        Ok(Some(copy))
+    }
+
+    /// Repeats [`Self::read_zone_copy`] until the zone's cell answers.
+    pub(crate) async fn wait_for_zone_copy(
+        self: Arc<Self>,
+        client_key: ClientKey,
+    ) -> Option<ZoneCopy> {
+        let mut retry_count = 0;
+        loop {
+            match self.read_zone_copy(client_key).await {
+                Ok(copy) => return copy,
+                Err(ZoneUnavailable) => sleep(compute_retry_delay(retry_count)).await,
+            }
+            retry_count += 1;
+        }
     }
 
     /// Stores in `zone` that the client's earlier sessions have ended, if it has an entry of one.

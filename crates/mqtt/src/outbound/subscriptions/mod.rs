@@ -666,6 +666,10 @@ impl Subscriptions {
                 .is_none_or(|version| self.routes.revision < version)
     }
 
+    pub fn has_filter(&self, text: &str) -> bool {
+        self.filters.find_filter(text).is_some()
+    }
+
     /// Returns the parts of a [`cellswarm_delivery::Uncertainty`].
     pub fn get_uncertainty(&self, link: &Link) -> Option<(Instant, Option<StartTime>)> {
         let lacks_filters = link.terms.is_resumed && !link.record.is_loaded();
