@@ -21,7 +21,7 @@ use cellswarm_types::Timestamp;
 use cellswarm_types::mutation::is_mutation_active;
 
 use crate::queue::{Entry, MAX_STORED_EXCHANGE_COUNT, Queue, Stage};
-use crate::{CloseCause, Delivery, DropCause, Environment, MAX_DELAY, Qos};
+use crate::{CloseCause, Delivery, DropCause, Environment, MAX_DELAY, Qos, RecordStatus};
 
 /// A value waits this long for a command whose client or cell does not answer: twice the limit of a failover.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +33,9 @@ const UNCERTAINTY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_WITHHELD_COUNT: usize = 256;
 /// The limit on open QoS 2 exchanges.
 const MAX_EXCHANGE_COUNT: usize = 16;
+/// Without the record, a cell's exchanges use only this fraction of its block. The end of a connection
+/// retires their IDs, and only the record can replace the block.
+const OPEN_ID_DIVISOR: usize = 4;
 /// The limit on commands whose outcome is unknown if the connection ends.
 const MAX_SINGLE_ATTEMPT_COUNT: usize = 4;
 
@@ -243,10 +246,17 @@ impl Delivery {
             } else if self.await_block(environment, queue) {
                 return;
             } else if let Some(block) = queue.state.block {
-                let mut ids = self.packet_ids.list_usable_ids(block.index).peekable();
-                let has_usable_id = ids.peek().is_some();
-                packet_id = ids.find(|&id| queue.list_open_ids().all(|open_id| open_id != id));
-                if has_usable_id && packet_id.is_none() {
+                let list_ids = || self.packet_ids.list_usable_ids(block.index);
+                let usable_count = list_ids().count();
+                let is_available = environment.get_record_status() == RecordStatus::Available;
+                let max_open_count = match is_available || is_mutation_active("open_whole_block") {
+                    true => usable_count,
+                    false => usable_count.div_ceil(OPEN_ID_DIVISOR),
+                };
+                packet_id = list_ids()
+                    .take(max_open_count)
+                    .find(|&id| queue.list_open_ids().all(|open_id| open_id != id));
+                if usable_count > 0 && packet_id.is_none() {
                     return;
                 }
             }

@@ -340,3 +340,49 @@ fn command_that_was_passed_behind_an_open_exchange_is_not_sent_later() {
         world.run_for(5);
     }
 }
+
+/// Ends `count` connections without the record just after each has sent its first doses of a backlog.
+/// Returns true if a dose is then reported, because it has had only a single attempt.
+fn interrupt_exchanges_without_the_record(count: usize) -> bool {
+    let mut world = World::new(0, RELIABLE, 1, 200);
+    world.subscribe_filter(FilterKey { cell_index: Some(0), name: None });
+    world.connect_device(0, true);
+    world.run_for(1);
+    world.site.record.outage_end = Timestamp(u64::MAX);
+    for _ in 0..count {
+        world.devices[0].connection = None;
+        for _ in 0..20 {
+            world.emit_event(0, "dose", false, None);
+        }
+        world.connect_device(0, true);
+        for _ in 0..100 {
+            world.run_tick();
+            if !world.devices[0].connection.as_ref().unwrap().state.uplink.is_empty() {
+                break;
+            }
+        }
+        world.devices[0].connection = None;
+        world.connect_device(0, true);
+        world.run_for(5);
+    }
+    !world.site.reported_events.is_empty()
+}
+
+#[test]
+fn block_of_packet_ids_outlasts_several_interrupted_connections() {
+    assert!(!interrupt_exchanges_without_the_record(6), "a dose has had a single attempt");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "a single attempt")]
+fn block_needs_the_limit_on_its_open_exchanges() {
+    cellswarm_types::mutation::set_active_mutation(Some("open_whole_block"));
+    block_of_packet_ids_outlasts_several_interrupted_connections();
+}
+
+#[test]
+#[should_panic(expected = "a single attempt")]
+fn known_issue_resends_use_up_the_packet_ids_of_a_cell() {
+    assert!(!interrupt_exchanges_without_the_record(20), "a dose has had a single attempt");
+}
