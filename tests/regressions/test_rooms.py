@@ -348,10 +348,11 @@ def test_a_session_that_resumes_while_its_zone_has_no_majority_regains_its_filte
 ):
     def receive_level(client_index):
         """A client that is disconnected connects again, and does not subscribe."""
-        while packet := clients[client_index].receive_packet():
-            if packet[0] != SUBACK:
-                assert decode_publish(*packet).payload == "1"
-                return
+        with contextlib.suppress(ConnectionResetError):
+            while packet := clients[client_index].receive_packet():
+                if packet[0] != SUBACK:
+                    assert decode_publish(*packet).payload == "1"
+                    return
         assert connect_raw(CLIENT_IDS[client_index], index).receive_payloads_until("1") == ["1"]
 
     room, index = select_zone(swarm, ZONES[0]), list_indexes(swarm, ZONES[0])[0]
