@@ -23,4 +23,4 @@ That was found by reading its source; the test imitates it.
 The node remembers the first PUBACK of a connection that was out of order. If that publish is resent 5 s or more later, while the connection is not throttled, the client has ignored it.
 It then gets a PUBACK for each resend, and none out of order again. A client that reuses that packet ID first is never treated so.
 
-[late-messages.md](late-messages.md) has the gain.
+[late-messages.md](late-messages.md) has the gain. [A later check](once-in-order-check.md) extended this to QoS 2, which that library matches in the same way.

@@ -57,4 +57,4 @@ With the sender log, 1.1% were late, three quarters of them in the first 3 s aft
 because a member accepts only one hot cell. A congested host now offers all but the busiest in each pass. Three release runs on a quiet VM then had 0.04% late.
 
 The scenario still fails its check of relay commands: 1.6, 3.4 and 3.8% took over 250 ms. Unlike the other checks, that one includes the 5 s of warm-up, in which one host has twice its capacity.
-The late commands amount to 1 to 2.5 s of them, so that is the likely cause. Their times were not recorded, and the check is unchanged.
+The late commands amount to 1 to 2.5 s of them, and [runs of different lengths](once-in-order-check.md#several-hot-cells) confirm that cause. The check is unchanged.
