@@ -279,7 +279,7 @@ impl Device {
                 }
             }
             Packet::Publish(publish) => {
-                self.group.relay_log.borrow_mut().record_command(&publish)?;
+                self.group.relay_log.borrow_mut().record_command(&publish, &self.last_read_time)?;
                 if let Some(packet_id) = publish.packet_id {
                     stream.feed(Packet::PublishAck { packet_id }).await?;
                 }

@@ -140,7 +140,12 @@ impl RelayLog {
         }
     }
 
-    pub fn record_command(&mut self, publish: &Publish) -> Result<()> {
+    /// `last_read_time` identifies the connection that has received `publish`.
+    pub fn record_command(
+        &mut self,
+        publish: &Publish,
+        last_read_time: &Rc<Cell<Instant>>,
+    ) -> Result<()> {
         let Command { count, time_ms } = serde_json::from_slice(&publish.payload)?;
         let (topic, now_ms) = (&publish.topic, self.get_time_ms());
         let latency_ms = now_ms.saturating_sub(time_ms);
@@ -166,7 +171,12 @@ impl RelayLog {
             return Ok(());
         }
         self.counters.record_latency(&LATENCY_BUCKETS_MS, latency_ms);
-        let confirmed_ms = log.subscriptions.last().map_or(u64::MAX, |last| last.confirmed_ms);
+        // A new connection may get commands before its SUBACK (MQTT 3.1.1, section 3.8.4).
+        let subscription = log
+            .subscriptions
+            .last()
+            .filter(|last| Rc::ptr_eq(&last.last_read_time, last_read_time));
+        let confirmed_ms = subscription.map_or(u64::MAX, |last| last.confirmed_ms);
         let skipped = readings.extract_if(.., |reading| {
             confirmed_ms < reading.published_ms
                 && reading.acknowledged_ms < time_ms
@@ -246,14 +256,16 @@ mod tests {
             let payload = format!(r#"{{"count":{count},"time_ms":{time_ms}}}"#);
             let packet = build_publish(TOPIC.to_owned(), payload, None);
             let Packet::Publish(publish) = packet else { unreachable!() };
-            self.read_times.last().inspect(|time| time.set(Instant::now()));
-            self.log.record_command(&publish).unwrap();
+            let read_time = self.read_times.last().unwrap();
+            read_time.set(Instant::now());
+            self.log.record_command(&publish, read_time).unwrap();
         }
     }
 
     #[test]
     fn counts_a_repeated_command_once_and_reports_an_older_one() {
         let mut fixture = Fixture::default();
+        fixture.connect_relay();
         [3, 3, 7].into_iter().for_each(|count| fixture.receive_command(count, 0));
         assert_eq!((fixture.log.counters.0[COMMANDS_RECEIVED], &fixture.log.violation), (2, &None));
         fixture.receive_command(3, 0);
@@ -286,8 +298,20 @@ mod tests {
     }
 
     #[test]
+    fn new_connection_without_a_suback_skips_no_command_of_the_previous_one() {
+        let mut fixture = Fixture::default();
+        fixture.connect_relay();
+        fixture.publish_reading();
+        fixture.read_times.push(Rc::new(Instant::now().into()));
+        let time_ms = fixture.publish_reading();
+        fixture.receive_command(2, time_ms);
+        assert_eq!(fixture.log.counters.0[COMMANDS_SKIPPED], 0);
+    }
+
+    #[test]
     fn times_a_command_before_or_after_its_acknowledgement_unless_the_reading_was_repeated() {
         let mut fixture = Fixture::default();
+        fixture.connect_relay();
         let time_ms = fixture.publish_reading();
         fixture.receive_command(1, time_ms);
         for (count, is_timed) in [(2, true), (3, false)] {
