@@ -148,6 +148,7 @@ today's.
 - [Check of canaries and queries](canary-check.md): with modules and `stateVersion`, by a model that did not write them.
 - [Check of cell features](cell-features-check.md): deferred replies, history, causes, devices and the audit log, by a model that did not write them.
 - [Check of the changes to the core](core-changes-check.md): the store, takeovers and the executable's layout, by a model that did not write them.
+- [Check of publishes and rooms' commands](once-in-order-check.md): the sender log and the order of PUBACKs, by a model that did not write them.
 - [Target runs](target-runs.md): the company, the highest rate and a bad hour, and where the time goes.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
 - [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
