@@ -131,7 +131,7 @@ def test_private_methods_and_causes_follow_the_deployment_of_each_cell(swarm):
     swarm.deploy_source("bed", "export default { stop() {}, getCause: () => null };")
     source = """export const privateMethods = ["stop"];
     export default { stop() {}, getCause: (cell) => cell.message.causeId };"""
-    swarm.deploy_source("bed", source, "--cells bed/new")
+    swarm.deploy_source("bed", source, "--cells bed/new --force")
     for name, status in [("old", 200), ("new", 404)]:
         assert swarm.send_request("POST", f"/v1/cells/bed/{name}/stop")[0] == status
         assert bool(swarm.call_method(f"bed/{name}", "getCause")) == (name == "new")
