@@ -324,6 +324,7 @@ impl Protocol {
 
     pub fn set_memory_state(&mut self, state: MemoryState) {
         self.node.memory = state;
+        self.node.scheduler.value_loads.is_under_memory_pressure = state.is_under_pressure;
     }
 
     /// Reports whether the node is about to exceed its memory limit, and what its cache may take.

@@ -218,14 +218,13 @@ impl Reader {
     }
 
     /// Evicts the least recently used partitions except `id`. Returns true once `byte_count` more fit.
-    /// A shortage of memory does not limit that one partition, or each of its loads would read chunks again.
     fn make_room(&mut self, shared: &Shared, id: PartitionId, byte_count: u64) -> bool {
         let cache_bytes = shared.reduce_memory_limit(shared.options.get_chunk_cache_bytes());
         while self.cached_bytes + byte_count > cache_bytes {
             let others = self.partitions.iter_mut();
             let others = others.filter(|(other, cached)| **other != id && cached.byte_count > 0);
             let Some((_, oldest)) = others.min_by_key(|(_, cached)| cached.last_use) else {
-                return self.cached_bytes + byte_count <= shared.options.get_chunk_cache_bytes();
+                return false;
             };
             oldest.chunks.clear();
             self.cached_bytes -= std::mem::take(&mut oldest.byte_count);

@@ -363,11 +363,15 @@ impl Replica {
             && promised != Ballot::ZERO
             && promised.proposer != context.local_replica()
             && !context.is_unreachable(promised.proposer);
+        // The members would grant a degraded host's cell, for which this node has no memory.
+        let declines_relief = context.node.memory.is_under_pressure
+            && context.may_depose(promised.proposer, context.local_replica())
+            && !context.is_down(promised.proposer);
         let next_hop = self
             .election
             .get_next_hop(context)
             .or_else(|| self.election.get_successor(context, promised.proposer))
-            .or(is_last_resort.then_some(promised.proposer))
+            .or((is_last_resort || declines_relief).then_some(promised.proposer))
             .filter(|&next_hop| !(has_majority && context.can_relieve(next_hop)));
         if let Some(next_hop) = next_hop {
             context.probe_peer(next_hop);

@@ -155,3 +155,27 @@ fn unused_cells_of_a_degraded_host_wait_for_the_loads_of_the_requested_ones() {
     cluster.run_for(3000);
     assert_eq!(cluster.nodes[0].protocol.get_statistics().hosted_cell_count, 0);
 }
+
+#[test]
+fn successor_under_memory_pressure_takes_no_cell_of_a_degraded_host() {
+    let mut cluster = create_cluster();
+    (1..5).for_each(|node| cluster.set_memory_pressure(node, true));
+    cluster.set_status(0, PeerStatus::Degraded);
+    for call in submit_calls(&mut cluster, 9, 50) {
+        assert_eq!(cluster.wait_for_result(call).unwrap().host, get_replica(0));
+    }
+    cluster.nodes[0].is_running = false;
+    let call = submit_calls(&mut cluster, 9, 1)[0];
+    assert_eq!(cluster.wait_for_result(call).unwrap().host, get_replica(1));
+}
+
+#[test]
+fn successor_under_memory_pressure_loads_few_values_at_a_time() {
+    let mut cluster = create_cluster();
+    cluster.set_memory_pressure(1, true);
+    (cluster.nodes[0].is_running, cluster.nodes[1].is_loading) = (false, false);
+    submit_calls(&mut cluster, 9, CELL_COUNT);
+    cluster.run_for(1500);
+    assert_eq!(cluster.nodes[1].environment.loads.len(), 32);
+    assert!(!get_successor_statistics(&cluster).queue_delay.is_zero());
+}
