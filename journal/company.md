@@ -235,9 +235,15 @@ The trigger alone already breaks the load on 96 boards. Two of them got `delay_m
 With and without [the cheaper takeovers](takeover-cost.md#results), the worst window had 7.6 and 7.3% late, and over 1% stayed late for the 20 s that the runs lasted after the delay.
 Loads continued at 130 to 320 a second, also when few cells moved; what needed them was not traced. No node was killed, at peaks of 55 MiB. A lost strip costs less than that.
 
+**Since then, a successor under memory pressure is bounded in three ways.** The loads of its takeovers share the usual limit of 32 and slow admission, its cache of chunks keeps the reduced size,
+and it relays requests to a degraded host instead of deposing it (`successor_under_memory_pressure_*`). These follow from reading. **Nothing shows that they end the cascade, and no test reproduces it.**
+
+An attempt on 30 boards, before those bounds, had a heap profiler, 5 MiB of ballast and the two late links. The boards had exhausted their memory before the fault, and 28 to 87% of the messages were late, but none was killed.
+The heap stayed at most 1.5 MiB beyond exhaustion, with 32 to 34 MiB resident and only 14 to 21 MiB allocated. No holder grew by more than 0.5 MiB.
+
 What to do next, in this order:
 
-1. Reproduce it on 30 boards, with about 5 MiB less memory and `delay_ms = [60, 80]` on two boards, under a heap profiler. What grows from 35 to 42 MiB is not known.
+1. Find what grows from 39.5 to 42 MiB. Thirty boards lack the state for 1,000 peers, the 256 idle connections and the reconnections after a kill; add those, one at a time.
 2. A delay of 80 ms for 3 s need not move 2,000 quiet cells. The [cost of a move](host-balancing.md#the-cost-of-a-move) applies only to invitations, and not to the relief of a degraded host.
    Since these runs, unused cells wait while their successor has 32 values to load; the first 192 elections do not.
 3. In the testbed, close the connections of the setup, and limit the aging by its rate per machine.

@@ -45,7 +45,8 @@ Giving a restarted node's own cells to the queue of takeovers would fix it. That
 The cause is an inference, but [the next run of 300 boards](heals-and-blackouts.md#target-c) peaked at 54 MiB.
 
 Bursts still kill nodes, however: [570 among 1,000 boards](company.md#1000-boards), which have their own row. Reading suggests three changes for a heap profile of that case; none was measured.
-A takeover may run 256 loads beside the usual 32, also while memory is exhausted. Their wait no longer slows admission. And one partition may fill the whole cache of chunks whatever the shortage.
+A takeover could run 256 loads beside the usual 32, also while memory was exhausted. Their wait no longer slowed admission. And one partition could fill the whole cache of chunks whatever the shortage.
+All three limits [apply again under memory pressure](company.md#1000-boards).
 
 **The unmapping covers the gaps between segments.** That is harmless while the executable lies below the area of `mmap`, or has no gaps, as in every packaged build.
 A static PIE whose segments are aligned to more than a page could have heap in such a gap, and a compressed executable has no file to return from.

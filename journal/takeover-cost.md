@@ -47,7 +47,7 @@ A log line every 200 ms, with the window, the queue delay and the messages by ki
 | Answer a version without loading the value | It would shorten only the testbed's probe, and no message. Not built. |
 | Load only the pages of the first run | It needs page hashes in each base, and deltas by page. It could save about half of the load thread (a guess). Not built. |
 | **One failure report per member and host** | Removes the repeated pre-votes. Three cells still have their own, see below. |
-| **256 loads of takeovers at a time, which are no congestion, served in their order on the disk** | Removes 2 and part of 3. A load starts with the prepare phase. |
+| **256 loads of takeovers at a time, which are no congestion, served in their order on the disk** | Removes 2 and part of 3. A load starts with the prepare phase. Under memory pressure, the usual limit applies. |
 | Load on the first suspicion, and all values of the host after 24 such loads | Built and removed: "Confirm a host's failure once for all its cells, and preload their values". |
 
 ### The preload
