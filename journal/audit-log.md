@@ -52,3 +52,9 @@ The first version showed the retry of a dose as a second `ok`. A screenshot of t
 - The overflow of a node's queue, and an action while its disk also fails, have no test.
 - An MQTT publish has no outcome in the log, because its result arrives in the connection's own queue of calls.
 - A backup omits the log, and no sink can stream it.
+
+## A changed test
+
+`refuses_one_of_two_concurrent_runs` starts two recoveries together, and expects a `conflict`. With the audit cells lost too, one run could start later, and then found nothing
+to recover: that happened in 2 of 7 runs. A first change repeated the test until one was refused. A second reader found that weaker, so it was undone.
+The test now makes a dry run through both nodes first, and keeps its assertion. The reader also found the manual's promise wider than the code: a run that restores nothing is never refused.

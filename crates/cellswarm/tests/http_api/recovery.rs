@@ -7,7 +7,7 @@ use cellswarm_storage::{OsFileSystem, Store, StoreOptions, read_hardware_id};
 use cellswarm_types::{
     CellName, DeltaBuilder, LogRecord, RecordUpdate, Section, StoredCell, get_generation,
 };
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::support::{ADD_ONE, GET_COUNT, Swarm, assert_contains, wait_until};
 
@@ -95,12 +95,13 @@ async fn recovers_from_retired_copies_when_every_disk_is_corrupt() {
     assert_complete_recovery(&swarm);
 }
 
-/// Starts two runs together, and returns true if one was refused. Otherwise one must have found no
-/// lost cell, because it had waited longer for its audit entry.
-async fn race_two_runs() -> bool {
+#[tokio::test]
+async fn refuses_one_of_two_concurrent_runs() {
     let swarm = start_damaged_swarm(3, wipe_disk).await;
     // The command retries until the member tables have converged. No run can start before that.
     swarm.run_command("recover").unwrap();
+    // Otherwise only the second node's run waits for the lost audit cells, and starts too late.
+    wait_until(|| swarm.build_request(1, "POST /v1/recovery").with_body("{}").send().status == 200);
     let requests = [0, 1].map(|index| {
         let request =
             swarm.build_request(index, "POST /v1/recovery").with_body(r#"{"apply":true}"#);
@@ -108,26 +109,9 @@ async fn race_two_runs() -> bool {
     });
     let runs = requests.map(|request| std::thread::spawn(|| request.send()));
     let responses = runs.map(|run| run.join().unwrap());
-    let is_refused = responses.iter().any(|response| response.status == 409);
-    if !is_refused {
-        let pages = responses.map(|response| response.expect_json());
-        let empty_count = pages.iter().filter(|page| page["cells"] == json!([])).count();
-        assert_eq!(empty_count, 1, "{pages:?}");
-    }
+    assert!(responses.iter().any(|response| response.status == 409), "{responses:?}");
     swarm.run_command("recover --apply").unwrap();
     assert_complete_recovery(&swarm);
-    is_refused
-}
-
-#[tokio::test]
-async fn refuses_one_of_two_concurrent_runs() {
-    const MAX_ATTEMPT_COUNT: usize = 12;
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        if race_two_runs().await {
-            return;
-        }
-    }
-    panic!("neither run was refused in {MAX_ATTEMPT_COUNT} attempts");
 }
 
 #[tokio::test]
