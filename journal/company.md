@@ -222,14 +222,16 @@ The tunnel between the VMs is the likely first limit, since it relays most packe
 | --- | --- |
 | 0 | Two boards of one VM declare `slow_link`, with delays of 81 and 100 ms. |
 | 0.4 | Their neighbors have begun to take 4,000 cells over. The first reports memory pressure. |
-| 2 to 3 | Six have exhausted their memory, at 39.5 MiB. Their elections take 1 to 4 s, they take each other's cells as `HostFailed`, and they lose them again. |
+| 2 to 3 | Six have exhausted their memory, at 37.6 MiB. Their elections take 1 to 4 s, they take each other's cells as `HostFailed`, and they lose them again. |
 | 12 to 13 | Three are killed, with 38 to 40 MiB of heap and 20 to 22 MiB of mapped files. |
 | 17 to 45 | Each kill loads six further neighbors and moves 30 devices. Up to 64 nodes are killed in a second. |
 
 One board had 256 idle connections from the testbed's 64 machines, four each, and was at `--max-connections`, so devices that reconnected were refused. On seven VMs that would be 28.
-What they and the 1,000 peers take of the heap is not known. Most boards had used less than the 35 MiB of the first pressure, where 96 boards use about 27.
+What they and the 1,000 peers take of the heap is not known. Most boards had used less than the 33.7 MiB of the first pressure, where 96 boards use about 27.
 
-The defect does not depend on those connections: **a saturated successor's heap grows beyond its exhaustion, and the kill of one board is enough load to kill a neighbor.**
+**The kills came only 0.9 MiB beyond exhaustion.** Exhaustion begins at 59 MiB of resident memory, and the kernel's log has 59.7 to 60.0 MiB for 80% of the 570.
+So 4.1 MiB of each cgroup could not be reclaimed and were not the process's, where `KERNEL_MARGIN_BYTES` assumes 3 and leaves 2 for growth. The kernel's part of those connections is the first suspect.
+The kill of one board was then enough load to kill a neighbor.
 
 The trigger alone already breaks the load on 96 boards. Two of them got `delay_ms = [60, 80]` for 10 s, in one run of 60 s per build, at 13 and 15% steal time.
 With and without [the cheaper takeovers](takeover-cost.md#results), the worst window had 7.6 and 7.3% late, and over 1% stayed late for the 20 s that the runs lasted after the delay.
@@ -243,7 +245,7 @@ The heap stayed at most 1.5 MiB beyond exhaustion, with 32 to 34 MiB resident an
 
 What to do next, in this order:
 
-1. Find what grows from 39.5 to 42 MiB. Thirty boards lack the state for 1,000 peers, the 256 idle connections and the reconnections after a kill; add those, one at a time.
+1. Repeat that attempt with 256 idle connections per board. If boards are killed, make the node's margin follow the kernel's memory. Such an overshoot of 1.5 MiB would have been fatal among the 1,000.
 2. A delay of 80 ms for 3 s need not move 2,000 quiet cells. The [cost of a move](host-balancing.md#the-cost-of-a-move) applies only to invitations, and not to the relief of a degraded host.
    Since these runs, unused cells wait while their successor has 32 values to load; the first 192 elections do not.
 3. In the testbed, close the connections of the setup, and limit the aging by its rate per machine.
