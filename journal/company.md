@@ -249,3 +249,32 @@ What to do next, in this order:
 2. A delay of 80 ms for 3 s need not move 2,000 quiet cells. The [cost of a move](host-balancing.md#the-cost-of-a-move) applies only to invitations, and not to the relief of a degraded host.
    Since these runs, unused cells wait while their successor has 32 values to load; the first 192 elections do not.
 3. In the testbed, close the connections of the setup, and limit the aging by its rate per machine.
+
+## Two hours with reboots
+
+`company-reboots.toml` with a plain release build of c4a88e2, which precedes the smaller executable, the cost of a move and the cheaper takeovers. One run on one VM with 1% steal time,
+on disks aged for 600 s. One of the 15 boards lost power for 30 s every 8 minutes.
+
+**It was not flat, and collapsed after 90 minutes.** No node was killed, and all 38.8 million acknowledged writes were verified. Each row is the 30 s that begin 2 minutes before a reboot.
+
+| From s | Late, % | CPU, % of the quota | Reads per message | Top MiB | Takeovers | Worst failover of the next reboot, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 0.09 | 52 | 0.01 | 54.3 | 0 | 2.3 |
+| 960 | 0.11 | 54 | 0.01 | 53.8 | 0 | 3.5 |
+| 1,920 | 0.11 | 42 | 0.04 | 54.1 | 0 | 1.7 |
+| 2,880 | 0.38 | 51 | 0.02 | 56.6 | 0 | 4.4 |
+| 3,840 | 0.30 | 58 | 0.02 | 57.3 | 0 | 19.5 |
+| 4,800 | 1.61 | 71 | 0.07 | 59.4 | 211 | 6.3 |
+| 5,280 | 2.34 | 68 | 0.11 | 58.1 | 389 | 15.2 |
+| 5,760 | 22.8 | 94 | 0.27 | 60.4 | 5 | 50.2 |
+| 6,720 | 91.6 | 99 | 1.79 | 60.5 | 783 | Over 60 |
+
+Memory rises by about 3 MiB an hour, until the nodes are under pressure and reload their values. **What grows was not measured.** The later changes leave about 10 MiB more, which would only postpone that.
+
+The suspects, from reading:
+
+- A cell keeps an entry for each connection that has published to it, and evicts idle ones only from 32 on. Each reboot reconnects 30 devices of 67 cells each, and the collapse had 172,000 reconnections.
+- The devices of a rebooted board do not return to it. One ingress had 20% of the late messages.
+- Fragmentation. In the attempt on 30 boards above, 32 to 34 MiB were resident with 14 to 21 allocated.
+
+The next step is this scenario with a reboot every minute, under the heap profiler.
