@@ -68,3 +68,7 @@ six pages and misses 2 s. Unknown: the ingress's CPU for 300 replies, and for ha
 - The single reads of cells without a host fetch the whole entry, 64 at a time, outside any memory budget. Cells without a majority occupy those slots until they fail, so with many of them, some available cells count as unavailable.
 - A pattern stream with `current=true` reads each cell as MQTT does, which wakes it and caches its value.
 - The dashboard has no table of a query's result.
+
+## On 300 boards
+
+The questions for several machines: does a query of 50,000 beds take at most 2 s and make nothing late? And does the corrected check of relay commands still count a skipped value after a heal?
