@@ -72,3 +72,16 @@ six pages and misses 2 s. Unknown: the ingress's CPU for 300 replies, and for ha
 ## On 300 boards
 
 The questions for several machines: does a query of 50,000 beds take at most 2 s and make nothing late? And does the corrected check of relay commands still count a skipped value after a heal?
+
+A plain release build of 79b4ac7a on 12 VMs of 8 cores. `query.toml` ran once, with cards: three selective queries took 0.8 s each, and one that returned every bed with a reading 5.1 s.
+The worst 30 s had 0.77% late. `query-cold.toml` was not run.
+
+`device-site.toml` with `three-way-partition.toml` then ran three times, without cards. No value was skipped.
+
+| Run | Answer after the heal: median; p99; worst, s | Values that did not reach a connected relay |
+| --- | --- | --- |
+| 1 | 1.32; 2.36; 3.47 | 1 of 3,494 |
+| 2 | 1.61; 5.76; **6.56** | 1 of 3,467 |
+| 3 | 1.58; 3.00; **5.43** | 2 of 3,369 |
+
+Two runs broke the 5 s, which the [profile-guided build](heals-and-blackouts.md) had kept. The missing values were not traced; they expire after 10 s, and the partition lasted 15.
