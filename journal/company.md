@@ -226,11 +226,11 @@ The tunnel between the VMs is the likely first limit, since it relays most packe
 | 12 to 13 | Three are killed, with 38 to 40 MiB of heap and 20 to 22 MiB of mapped files. |
 | 17 to 45 | Each kill loads six further neighbors and moves 30 devices. Up to 64 nodes are killed in a second. |
 
-One board had 256 idle connections from the testbed's 64 machines, four each, and was at `--max-connections`, so devices that reconnected were refused. On seven VMs that would be 28.
+One board had 256 idle connections from the testbed's 64 machines, four each, which exceed what an exhausted node allows all connections. So it refused every device, with a message that wrongly names `--max-connections`. The survivors had 5,000 to 9,000 sockets in `TIME_WAIT` from that. On seven VMs that would be 28.
 What they and the 1,000 peers take of the heap is not known. Most boards had used less than the 33.7 MiB of the first pressure, where 96 boards use about 27.
 
 **The kills came only 0.9 MiB beyond exhaustion.** Exhaustion begins at 59 MiB of resident memory, and the kernel's log has 59.7 to 60.0 MiB for 80% of the 570.
-So 4.1 MiB of each cgroup could not be reclaimed and were not the process's, where `KERNEL_MARGIN_BYTES` assumes 3 and leaves 2 for growth. The kernel's part of those connections is the first suspect.
+So 4.1 MiB of each cgroup could not be reclaimed and were not the process's, where `KERNEL_MARGIN_BYTES` assumes 3 and leaves 2 for growth. What they were is not known.
 The kill of one board was then enough load to kill a neighbor.
 
 The trigger alone already breaks the load on 96 boards. Two of them got `delay_ms = [60, 80]` for 10 s, in one run of 60 s per build, at 13 and 15% steal time.
@@ -240,12 +240,22 @@ Loads continued at 130 to 320 a second, also when few cells moved; what needed t
 **Since then, a successor under memory pressure is bounded in three ways.** The loads of its takeovers share the usual limit of 32 and slow admission, its cache of chunks keeps the reduced size,
 and it relays requests to a degraded host instead of deposing it (`successor_under_memory_pressure_*`). These follow from reading. **Nothing shows that they end the cascade, and no test reproduces it.**
 
-An attempt on 30 boards, before those bounds, had a heap profiler, 5 MiB of ballast and the two late links. The boards had exhausted their memory before the fault, and 28 to 87% of the messages were late, but none was killed.
-The heap stayed at most 1.5 MiB beyond exhaustion, with 32 to 34 MiB resident and only 14 to 21 MiB allocated. No holder grew by more than 0.5 MiB.
+**Four attempts on 30 boards killed no node.** Each was one run of 75 s on two VMs, with a `quick` build under a heap profiler, new disks and the two late links.
+
+| Bounds | Ballast, MiB | Further connections | Top MiB | Late in the worst window, % |
+| --- | --- | --- | --- | --- |
+| Without | 1 | 0 | 56.0 | 1.6 |
+| With | 1 | 0 | 55.0 | 2.4 |
+| With | 3 | 228, with TLS | 59.6 | 4.2 |
+| Without | 5 | 0 | Exhausted before the fault | 28 to 87 per 10 s, with no recovery |
+
+In the last, the heap stayed at most 1.5 MiB beyond exhaustion, which would have been fatal among the 1,000. It had 32 to 34 MiB resident and only 14 to 21 allocated, and no holder grew by more than 0.5 MiB.
+The third shows the price of the bounds: half as many cells left the degraded hosts, and over 70% of those hosts' messages stayed late.
+It also clears the connections: with them, the kernel's objects took 2.0 MiB of a cgroup, and 1.7 without. A margin that follows that counter was therefore written and dropped.
 
 What to do next, in this order:
 
-1. Repeat that attempt with 256 idle connections per board. If boards are killed, make the node's margin follow the kernel's memory. Such an overshoot of 1.5 MiB would have been fatal among the 1,000.
+1. Find what the kernel could not reclaim. Its report of a kill has the cgroup's `memory.stat`, and only the last line of each was kept. Pages under I/O on the VMs' shared disks are a candidate.
 2. A delay of 80 ms for 3 s need not move 2,000 quiet cells. The [cost of a move](host-balancing.md#the-cost-of-a-move) applies only to invitations, and not to the relief of a degraded host.
    Since these runs, unused cells wait while their successor has 32 values to load; the first 192 elections do not.
 3. In the testbed, close the connections of the setup, and limit the aging by its rate per machine.
