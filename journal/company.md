@@ -279,12 +279,31 @@ on disks aged for 600 s. One of the 15 boards lost power for 30 s every 8 minute
 | 5,760 | 22.8 | 94 | 0.27 | 60.4 | 5 | 50.2 |
 | 6,720 | 91.6 | 99 | 1.79 | 60.5 | 783 | Over 60 |
 
-Memory rises by about 3 MiB an hour, until the nodes are under pressure and reload their values. **What grows was not measured.** The later changes leave about 10 MiB more, which would only postpone that.
+The memory of the top board rises by about 3 MiB an hour, and the mean by 1.6, until the nodes are under pressure and reload their values. The later changes leave about 10 MiB more, which would only postpone that.
 
-The suspects, from reading:
+### What grows
 
-- A cell keeps an entry for each connection that has published to it, and evicts idle ones only from 32 on. Each reboot reconnects 30 devices of 67 cells each, and the collapse had 172,000 reconnections.
-- The devices of a rebooted board do not return to it. One ingress had 20% of the late messages.
-- Fragmentation. In the attempt on 30 boards above, 32 to 34 MiB were resident with 14 to 21 allocated.
+**No leak was found. Devices accumulate on the boards that have not rebooted,** and each reboot moves more of them. In the run above, the boards' shares of the ingress were 0.28 to 1.59 times the mean.
+At 3,900 s, the eight boards that had rebooted took 85 to 104 ms of CPU a second, and the other seven 133 to 181, of 250. Hosting stayed even. That this caused the collapse is an inference.
 
-The next step is this scenario with a reboot every minute, under the heap profiler.
+The profiles are single runs on 15 boards, with a `quick` build of 0082cf4d, which maps 24 MiB. The figures are mean MiB of the heaps of the boards that did not reboot.
+
+| Run | Resident | Allocated |
+| --- | --- | --- |
+| No reboot, from 50 to 525 s | 23.6 to 24.4 | 14.6 to 14.7 |
+| No reboot, on disks aged for 3,000 s, from 50 to 135 s | 26.4 to 26.2 | 16.4 to 16.2 |
+| Two reboots, 40 s apart | 23.5 to 25.3 | 15.1 to 14.9 |
+| Seven reboots, 32 s apart | 23.7 to 28.8 | 15.1 to 18.7 |
+| The same, without the [bounds under pressure](#1000-boards) | 23.6 to 28.2 | 14.7 to 18.7 |
+
+- **Reboots add resident memory before they add allocations.** The free part of the heap rose from 8.5 to about 10 MiB. The 3.6 MiB after seven reboots are mostly small: the cache of chunks has 0.8 to 1.4, and waiting publishes about 1.
+  Neither site was quiet at that time.
+- **The age of the disks adds about 2 MiB** in 3,000 s, partly the maps of pages. In the long run it also raised the cards' reads from 2 to 9 MB/s, and doubled the CPU of maintenance. Where that ends is not known.
+- **The value cache is full before any fault,** at 8 MiB. After one reboot, the site reads 150 to 400 pages a second, and before it about none.
+- **Deduplication does not grow.** A cell's entry belongs to the client ID, which a reconnection keeps.
+
+**Seven reboots in four minutes break the load.** In the last 53 s, 31% of the messages were late with the bounds, and 7% without, at about 5 and 11% steal time. Both had recovered at the end.
+With the bounds, the boards with most devices were the late ones, and 4,700 cells were taken over without a fault. One run each cannot show whether the bounds caused that, so **compare the two builds again before relying on them.**
+An earlier run met 50% steal time from its third reboot on, and answered almost nothing after the ninth. All acknowledged writes were verified in these three, and no node was killed.
+
+Next: let a board that has far more devices than the mean disconnect some, and size the value cache for a successor's share. Neither is built.
