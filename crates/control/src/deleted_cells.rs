@@ -54,14 +54,14 @@ fn create_report(header: &RecordHeader) -> DeletionReport {
 }
 
 #[derive(Default)]
-struct ReportTally {
+struct ReportSummary {
     counts: BTreeMap<DeletionReport, usize>,
     deleted_cells: BTreeSet<CellId>,
     /// The cells with a report, but no majority for one value.
     undecided_cells: BTreeSet<CellId>,
 }
 
-impl ReportTally {
+impl ReportSummary {
     fn add_report(&mut self, report @ (cell, value): DeletionReport, quorum_size: usize) {
         let count = self.counts.entry(report).or_default();
         *count += 1;
@@ -88,7 +88,7 @@ impl Control {
         let directory_count = self.get_genesis()?.directory_count;
         let positions = get_position(first, directory_count)..=get_position(last, directory_count);
         let survey = DeletionSurvey { filter: filter.clone(), positions };
-        let ReportTally { mut deleted_cells, undecided_cells, .. } =
+        let ReportSummary { mut deleted_cells, undecided_cells, .. } =
             self.collect_deletion_reports(&survey, deadline).await?;
         let mut undecided_names = names.to_vec();
         undecided_names.retain(|name| undecided_cells.contains(&name.id()));
@@ -110,12 +110,12 @@ impl Control {
         &self,
         survey: &DeletionSurvey,
         deadline: Deadline,
-    ) -> Result<ReportTally, CellError> {
+    ) -> Result<ReportSummary, CellError> {
         let quorum_size = self.get_genesis()?.replica_count / 2 + 1;
         let mut members = self.sample_live_peers(usize::MAX);
         members.push(self.node.get_replica_id());
         let (mut tally, mut missing_count, mut last_error) =
-            (ReportTally::default(), members.len(), None);
+            (ReportSummary::default(), members.len(), None);
         let deadline = Deadline::after(deadline.get_remaining_time() * 3 / 4);
         let calls = stream::iter(members)
             .map(|member| self.call_service(member, survey, Priority::Live, deadline));
@@ -171,7 +171,7 @@ mod tests {
     #[test]
     fn only_a_majority_for_one_value_of_an_open_epoch_decides() {
         let is_decided = |values: &[Option<(Epoch, u64)>]| {
-            let mut tally = ReportTally::default();
+            let mut tally = ReportSummary::default();
             for value in values {
                 let value = value
                     .map(|(epoch, version)| (epoch, ValueId { version, ..ValueId::default() }));

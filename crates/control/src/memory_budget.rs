@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use cellswarm_node::is_under_memory_pressure;
-use cellswarm_types::memory::{CLIENT_BUFFER_BYTES, reduce_ceiling};
+use cellswarm_types::memory::{CLIENT_BUFFER_BYTES, reduce_client_limit};
 use cellswarm_types::{Charge, Quota, fits_share};
 
 /// The budgets of the node, or of one token on it.
@@ -64,12 +64,12 @@ impl MemoryBudget {
         std::iter::successors(Some(&*self.0), |level| Some(&*level.parent.as_ref()?.0))
     }
 
-    fn has_room_for(&self, byte_count: usize) -> bool {
+    fn has_capacity_for(&self, byte_count: usize) -> bool {
         let mut share_bytes = 0;
         self.list_levels().all(|&BudgetState { max_bytes, ref quota, .. }| {
             let used_bytes = quota.get_usage();
             let held_bytes = std::mem::replace(&mut share_bytes, used_bytes);
-            used_bytes < reduce_ceiling(max_bytes, is_under_memory_pressure())
+            used_bytes < reduce_client_limit(max_bytes, is_under_memory_pressure())
                 && fits_share(held_bytes, byte_count, max_bytes - used_bytes)
         })
     }
@@ -93,7 +93,7 @@ impl Reservation {
             return true;
         }
         if required_bytes > charged_bytes
-            && !self.budget.has_room_for(required_bytes - charged_bytes)
+            && !self.budget.has_capacity_for(required_bytes - charged_bytes)
         {
             return false;
         }

@@ -105,7 +105,7 @@ impl Delivery {
         queue.entries.iter_mut().find(|entry| {
             let is_named = match entry.packet_id {
                 Some(other_id) => other_id == packet_id,
-                None => in_flight.command == Some((entry.get_token(), entry.topic_hash)),
+                None => in_flight.command == Some((entry.get_fencing_token(), entry.topic_hash)),
             };
             is_named && (Stage::Published..Stage::Finished).contains(&entry.stage)
         })

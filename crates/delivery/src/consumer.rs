@@ -134,7 +134,7 @@ impl Delivery {
         let has_consumer = self.get_identity(queue.key).0.is_some();
         let claim_token = match queue.registration.is_some() || queue.reclaimed_block.is_some() {
             true => Some(MAX_TOKEN),
-            false => queue.entries.iter().rfind(is_passing).map(Entry::get_token),
+            false => queue.entries.iter().rfind(is_passing).map(Entry::get_fencing_token),
         };
         let last_selected = queue.history.as_ref().and_then(|history| history.last_selected);
         let claim_token =
@@ -173,12 +173,13 @@ impl Delivery {
                     && is_mutation_active("commit_cursor_at_publish"))
         });
         let resumable = queue.state.exchanges.first().map(|exchange| exchange.token);
-        let end = unfinished.map(Entry::get_token).into_iter().chain(resumable).min();
-        let finished =
-            tracked().map(Entry::get_token).take_while(|&token| end.is_none_or(|end| token < end));
+        let end = unfinished.map(Entry::get_fencing_token).into_iter().chain(resumable).min();
+        let finished = tracked()
+            .map(Entry::get_fencing_token)
+            .take_while(|&token| end.is_none_or(|end| token < end));
         let cursor = finished.fold(queue.cursor, FencingToken::max);
         let open = tracked()
-            .filter(|entry| entry.get_token() > cursor)
+            .filter(|entry| entry.get_fencing_token() > cursor)
             .filter_map(Entry::describe_exchange);
         let mut exchanges = Vec::from_iter(open.chain(queue.state.exchanges.iter().copied()));
         exchanges.sort_by_key(|exchange| exchange.token);
@@ -214,7 +215,7 @@ impl Delivery {
         let commands_through = queue.history.as_ref().map(|history| history.through);
         let is_unreleased =
             |entry: &&Entry| entry.message.is_command() && entry.stage < Stage::Released;
-        let first_command = queue.entries.iter().find(is_unreleased).map(Entry::get_token);
+        let first_command = queue.entries.iter().find(is_unreleased).map(Entry::get_fencing_token);
         let values_after = commands_through.map(|_| FencingToken::default()).or(first_command);
         let now = environment.get_time();
         queue.request = Some(PendingRequest {
@@ -226,7 +227,7 @@ impl Delivery {
             },
             is_update: matches!(change, ConsumerChange::Update { .. }),
             reads_history: commands_through.is_some(),
-            reads_values: values_after.is_some(),
+            reads_retained_events: values_after.is_some(),
         });
         environment.request_wake(now + STALL_TIMEOUT);
         let request = ConsumerRequest { key, owner, change, commands_through, values_after };
@@ -301,11 +302,11 @@ impl Delivery {
             self.queue_history(environment, queue, &history, &reply);
         }
         let cursor = queue.cursor;
-        queue.entries.retain(|entry| !entry.is_tracked || cursor < entry.get_token());
+        queue.entries.retain(|entry| !entry.is_tracked || cursor < entry.get_fencing_token());
         if let Some(log) = reply.legacy_log.as_ref().filter(|_| queue.is_owner) {
             self.adopt_legacy_log(queue, log);
         }
-        if request.reads_values {
+        if request.reads_retained_events {
             self.mark_cancelled_commands(environment, queue, &reply);
             // A reply can wait at a paused node while another member takes the consumer.
             let lease_end = request.start_time + Duration::from_millis(GROUP_LEASE_MS);
@@ -345,7 +346,7 @@ impl Delivery {
 
     fn adopt_legacy_log(&mut self, queue: &mut Queue, log: &DeliveryLog) {
         for entry in queue.entries.iter_mut().filter(|entry| entry.is_tracked) {
-            let key = (entry.get_token(), entry.topic_hash);
+            let key = (entry.get_fencing_token(), entry.topic_hash);
             if let Some(logged) =
                 log.deliveries.iter().find(|other| (other.token, other.topic_hash) == key)
             {
@@ -407,7 +408,8 @@ impl Delivery {
             let missed = if dropped.token <= last.token { dropped } else { last };
             let groups =
                 self.list_interested_groups(environment, (&queue.cell, missed), Some(&starts));
-            let is_queued = queue.entries.iter().any(|entry| entry.get_token() == missed.token);
+            let is_queued =
+                queue.entries.iter().any(|entry| entry.get_fencing_token() == missed.token);
             let is_selected = groups.iter().filter(|(group, _)| *group == queue.key.group);
             let is_certain = is_selected.map(|&(_, is_certain)| is_certain).max()?;
             (!is_queued).then(|| (is_certain, missed.clone()))
@@ -436,7 +438,7 @@ impl Delivery {
     ) {
         let commands = queue.entries.iter_mut().filter(|entry| entry.message.is_command());
         for entry in commands.filter(|entry| entry.stage < Stage::Released) {
-            let token = entry.get_token();
+            let token = entry.get_fencing_token();
             let mut values = reply.last_values.iter().filter(|value| value.token > token);
             entry.is_superseded |= values
                 .any(|value| environment.has_topic(&queue.cell, &value.name, &entry.message.topic));
@@ -454,9 +456,12 @@ impl Delivery {
         {
             if topic_hash == ALL_TOPICS_HASH {
                 // A later event may have left, so one finished placeholder replaces the command's entries.
-                queue.entries.retain(|entry| entry.get_token() != token || entry.is_exchange());
+                queue
+                    .entries
+                    .retain(|entry| entry.get_fencing_token() != token || entry.is_exchange());
             }
-            let mut entries = queue.entries.iter_mut().filter(|entry| entry.get_token() == token);
+            let mut entries =
+                queue.entries.iter_mut().filter(|entry| entry.get_fencing_token() == token);
             let is_withheld = |entry: &Entry| entry.stage == Stage::Withheld;
             match entries.find(|entry| entry.topic_hash == topic_hash || is_withheld(entry)) {
                 Some(entry) if is_withheld(entry) => queue.state.exchanges.push(exchange),

@@ -154,7 +154,7 @@ impl Delivery {
         keys.rotate_left(first_index);
         self.measure_load(environment.get_time());
         let assumed_count = self.load.total_exchange_count;
-        let mut is_room_freed = false;
+        let mut is_capacity_freed = false;
         for key in keys {
             let Some(mut queue) = self.queues.remove(&key) else { continue };
             let exchange_count = queue.count_exchanges();
@@ -164,13 +164,13 @@ impl Delivery {
             if had_unstored_removal && !queue.has_unstored_removal() {
                 environment.request_wake(environment.get_time());
             }
-            is_room_freed |= queue.count_exchanges() < exchange_count;
+            is_capacity_freed |= queue.count_exchanges() < exchange_count;
             self.insert_queue(queue);
             result?;
         }
         self.reclaim_blocks(environment);
         self.measure_load(environment.get_time());
-        if is_room_freed && assumed_count > 0 {
+        if is_capacity_freed && assumed_count > 0 {
             environment.request_wake(environment.get_time());
         }
         release_empty_map(&mut self.queues);

@@ -92,7 +92,7 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    pub fn get_token(&self) -> FencingToken {
+    pub fn get_fencing_token(&self) -> FencingToken {
         self.message.event.token
     }
 
@@ -116,7 +116,7 @@ impl Entry {
             && self.topic_hash == hash_topic(&self.message.topic)
             && !is_mutation_active("pass_command_on_one_topic");
         let topic_hash = if has_unknown_topics { ALL_TOPICS_HASH } else { self.topic_hash };
-        Some(Exchange { token: self.get_token(), topic_hash, stage, packet_id })
+        Some(Exchange { token: self.get_fencing_token(), topic_hash, stage, packet_id })
     }
 
     /// Lets another connection send the command, unless this one has.
@@ -170,7 +170,7 @@ pub(crate) struct PendingRequest {
     pub claim_token: Option<FencingToken>,
     pub is_update: bool,
     pub reads_history: bool,
-    pub reads_values: bool,
+    pub reads_retained_events: bool,
 }
 
 pub(crate) struct Queue {
@@ -293,10 +293,10 @@ impl Queue {
 
     /// Adds a command before all later events. A value goes to the end, even if it is a replayed one.
     pub fn insert_entry(&mut self, entry: Entry) {
-        let token = entry.get_token();
+        let token = entry.get_fencing_token();
         let is_inserted = entry.message.is_command() && token < self.max_token;
-        let index =
-            is_inserted.then(|| self.entries.iter().position(|other| token < other.get_token()));
+        let index = is_inserted
+            .then(|| self.entries.iter().position(|other| token < other.get_fencing_token()));
         self.entries.insert(index.flatten().unwrap_or(self.entries.len()), entry);
         self.max_token = self.max_token.max(token);
     }

@@ -448,12 +448,13 @@ impl Delivery {
         queue: &mut Queue,
         entry: Entry,
     ) {
-        let (token, topic_hash) = (entry.get_token(), entry.topic_hash);
-        let is_same = |other: &Entry| (other.get_token(), other.topic_hash) == (token, topic_hash);
+        let (token, topic_hash) = (entry.get_fencing_token(), entry.topic_hash);
+        let is_same =
+            |other: &Entry| (other.get_fencing_token(), other.topic_hash) == (token, topic_hash);
         if !entry.message.is_command() {
             let commands = queue.entries.iter_mut().filter(|other| other.message.is_command());
             for command in commands.filter(|other| other.topic_hash == topic_hash) {
-                command.is_superseded |= command.get_token() < token;
+                command.is_superseded |= command.get_fencing_token() < token;
             }
         } else if (entry.is_tracked && token <= queue.cursor)
             || (token <= queue.max_token && queue.entries.iter().any(is_same))
@@ -479,7 +480,7 @@ pub(crate) fn resume_legacy_exchange(
 ) {
     if stage != DeliveryStage::Published || entry.message.qos == Qos::ExactlyOnce {
         let is_open = matches!(stage, DeliveryStage::Published | DeliveryStage::Released);
-        let (token, topic_hash) = (entry.get_token(), entry.topic_hash);
+        let (token, topic_hash) = (entry.get_fencing_token(), entry.topic_hash);
         let packet_id = is_open.then_some(packet_id);
         entry.resume_exchange(Exchange { token, topic_hash, stage, packet_id });
     }

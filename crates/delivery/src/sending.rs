@@ -26,7 +26,7 @@ use crate::{CloseCause, Delivery, DropCause, Environment, MAX_DELAY, Qos, Record
 /// A value waits this long for a command whose client or cell does not answer: twice the limit of a failover.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// It waits at least this long for a command that has been unanswered for longer.
-const MIN_VALUE_WAIT: Duration = Duration::from_secs(2);
+const MIN_RETAINED_WAIT: Duration = Duration::from_secs(2);
 /// Later events wait this long for the filters and routes that could select a withheld command.
 const UNCERTAINTY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The oldest withheld commands of a queue beyond this number are passed.
@@ -72,7 +72,7 @@ impl Delivery {
             }
             self.send_entries(environment, queue);
         }
-        let result = self.limit_value_wait(environment, queue);
+        let result = self.limit_retained_wait(environment, queue);
         queue.entries.retain(|entry| entry.is_tracked || entry.stage != Stage::Finished);
         result
     }
@@ -104,8 +104,9 @@ impl Delivery {
         let now = environment.get_time();
         for index in 0..queue.entries.len() {
             let entry = &mut queue.entries[index];
-            let is_resumable =
-                || queue.state.exchanges.iter().any(|other| other.token == entry.get_token());
+            let is_resumable = || {
+                queue.state.exchanges.iter().any(|other| other.token == entry.get_fencing_token())
+            };
             let is_unknown =
                 entry.is_tracked && (!queue.is_owner || (is_resumable() && !entry.is_placeholder));
             if is_unknown || !(Stage::Queued..Stage::Released).contains(&entry.stage) {
@@ -125,7 +126,10 @@ impl Delivery {
                 }
             } else if entry.is_superseded && entry.wait_time <= now && !entry.is_settled {
                 DropCause::SUPERSEDED
-            } else if entry.is_tracked && entry.get_token() <= queue.horizon && !awaits_puback {
+            } else if entry.is_tracked
+                && entry.get_fencing_token() <= queue.horizon
+                && !awaits_puback
+            {
                 DropCause::UNCONFIRMED
             } else {
                 expiry_time.inspect(|&time| environment.request_wake(time));
@@ -175,12 +179,13 @@ impl Delivery {
         let has_unstored_removal = queue.has_unstored_removal();
         for index in 0..queue.entries.len() {
             let entry = &queue.entries[index];
-            if previous_token.replace(entry.get_token()) != Some(entry.get_token()) {
+            if previous_token.replace(entry.get_fencing_token()) != Some(entry.get_fencing_token())
+            {
                 permission = next_permission;
             }
             tracked_count += usize::from(entry.is_tracked);
-            let is_value = !entry.message.is_command();
-            if is_value && is_mutation_active("value_precedes_commit") {
+            let is_retained = !entry.message.is_command();
+            if is_retained && is_mutation_active("value_precedes_commit") {
                 permission = Permission::Everything;
             } else if permission == Permission::Nothing
                 || (has_unstored_removal && entry.stage == Stage::Queued)
@@ -193,7 +198,7 @@ impl Delivery {
             }
             let may_prepare =
                 entry.drop_cause.is_none() && !queue.is_stalled(environment.get_time());
-            if entry.stage == Stage::Queued && !is_value && may_prepare {
+            if entry.stage == Stage::Queued && !is_retained && may_prepare {
                 self.prepare_command(environment, queue, index, permission);
             }
             self.send_entry(environment, queue, index, permission);
@@ -375,14 +380,18 @@ impl Delivery {
     }
 
     /// Ends the wait of a value for an earlier command whose client or cell does not answer.
-    fn limit_value_wait(
+    fn limit_retained_wait(
         &mut self,
         environment: &mut impl Environment,
         queue: &mut Queue,
     ) -> Result<(), CloseCause> {
-        let is_value = |entry: &Entry| !entry.message.is_command() && entry.stage == Stage::Queued;
-        let Some(value_index) = queue.entries.iter().position(is_value) else { return Ok(()) };
-        let (value_time, now) = (queue.entries[value_index].queue_time, environment.get_time());
+        let is_retained =
+            |entry: &Entry| !entry.message.is_command() && entry.stage == Stage::Queued;
+        let Some(retained_index) = queue.entries.iter().position(is_retained) else {
+            return Ok(());
+        };
+        let (retained_time, now) =
+            (queue.entries[retained_index].queue_time, environment.get_time());
         let is_blocking = |entry: &Entry| {
             !entry.is_settled && (entry.is_tracked || entry.stage != Stage::Finished)
         };
@@ -390,7 +399,7 @@ impl Delivery {
         // A settled command delays no value, but it holds a slot for which later commands may wait.
         let holds_slot = |entry: &Entry| entry.is_settled && entry.is_exchange();
         let holder_index = queue.entries.iter().position(holds_slot);
-        for index in 0..value_index {
+        for index in 0..retained_index {
             let entry = &queue.entries[index];
             let is_queued = request_time.is_none() && entry.stage == Stage::Queued;
             let awaited = match holder_index {
@@ -401,15 +410,15 @@ impl Delivery {
             let deadline = match request_time {
                 _ if !is_blocking(entry) => continue,
                 _ if awaits_client => {
-                    (queue.progress_time + ANSWER_TIMEOUT).max(value_time + MIN_VALUE_WAIT)
+                    (queue.progress_time + ANSWER_TIMEOUT).max(retained_time + MIN_RETAINED_WAIT)
                 }
-                Some(time) => time.max(value_time) + ANSWER_TIMEOUT,
+                Some(time) => time.max(retained_time) + ANSWER_TIMEOUT,
                 // The exchanges of another cell, which has no majority, fill the client's window.
                 None if self.load.has_stalled_exchange && entry.stage <= Stage::Prepared => {
                     if !self.is_blocked_by_window(entry) {
                         break;
                     }
-                    queue.progress_time.max(value_time + MAX_DELAY) + MIN_VALUE_WAIT
+                    queue.progress_time.max(retained_time + MAX_DELAY) + MIN_RETAINED_WAIT
                 }
                 None => continue,
             };

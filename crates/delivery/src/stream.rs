@@ -37,7 +37,7 @@ pub(crate) struct CatchUp {
 }
 
 /// Returns the token of the last retained event of `batch` on each topic, by hash of the topic.
-fn list_last_values(
+fn list_last_retained_tokens(
     environment: &impl Environment,
     batch: &EventBatch,
 ) -> BTreeMap<u64, FencingToken> {
@@ -153,7 +153,7 @@ impl Delivery {
             self.request_history(environment, &batch, known.is_some());
         }
         let last_values = match batch.current_values {
-            Some(_) => list_last_values(environment, &batch),
+            Some(_) => list_last_retained_tokens(environment, &batch),
             None => BTreeMap::new(),
         };
         // Without a read, the feed has brought every event of the cell since its start.
@@ -193,12 +193,12 @@ impl Delivery {
                 }
             }
             for selection in selections {
-                self.queue_value(environment, (&cell, &event, origin), selection);
+                self.queue_retained_event(environment, (&cell, &event, origin), selection);
             }
         }
     }
 
-    fn queue_value(
+    fn queue_retained_event(
         &mut self,
         environment: &mut impl Environment,
         (cell, value, origin): (&CellName, &Event, Origin),

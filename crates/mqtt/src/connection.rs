@@ -21,7 +21,7 @@ use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet, PublishAck, Publ
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::epoch::ConnectionEpoch;
-use crate::inbound::{CALL_TIMEOUT, Intake, PublishQueue};
+use crate::inbound::{CALL_TIMEOUT, PacketHandling, PublishQueue};
 use crate::outbound::{Outbound, SessionCopy};
 use crate::output_memory::OutputMemory;
 use crate::session::{Session, Signal};
@@ -55,7 +55,7 @@ pub struct SessionTerms {
 }
 
 /// What the inbound and the outbound half of a connection share.
-pub struct Link {
+pub struct ConnectionContext {
     pub session: Arc<Session>,
     pub packets: PacketStream,
     pub record: RecordWriter,
@@ -70,7 +70,7 @@ pub struct Link {
     timer: Pin<Box<Sleep>>,
 }
 
-impl Link {
+impl ConnectionContext {
     pub fn new(
         session: Arc<Session>,
         packets: PacketStream,
@@ -122,7 +122,7 @@ enum ReadState {
 }
 
 pub struct Connection {
-    link: Link,
+    shared: ConnectionContext,
     publishes: PublishQueue,
     /// `None` until the client has a subscription.
     outbound: Option<Box<Outbound>>,
@@ -151,29 +151,29 @@ fn draw_verification_time(now: Instant) -> Instant {
 
 impl Connection {
     pub fn new(
-        mut link: Link,
+        mut shared: ConnectionContext,
         publishes: PublishQueue,
         termination: Termination,
         keep_alive: Duration,
         record_copy: Option<SessionCopy>,
     ) -> Self {
-        link.session.server.metrics.connections.inc();
+        shared.session.server.metrics.connections.inc();
         let outbound = record_copy.and_then(|copy| {
-            let mut outbound = Box::new(Outbound::new(&link));
-            outbound.load_record_copy(&mut link, copy).is_ok().then_some(outbound)
+            let mut outbound = Box::new(Outbound::new(&shared));
+            outbound.load_record_copy(&mut shared, copy).is_ok().then_some(outbound)
         });
         let has_unknown_filters =
-            outbound.is_none() && link.session.relies_on_stored_session.load(Ordering::Relaxed);
-        let Session { server, client_key, lacks_zone_copy, .. } = &*link.session;
+            outbound.is_none() && shared.session.relies_on_stored_session.load(Ordering::Relaxed);
+        let Session { server, client_key, lacks_zone_copy, .. } = &*shared.session;
         Self {
             zone_read: (lacks_zone_copy.load(Ordering::Relaxed))
                 .then(|| server.clone().wait_for_zone_copy(*client_key).boxed()),
-            first_use_deadline: has_unknown_filters.then(|| link.now + FIRST_USE_TIMEOUT),
-            last_read_time: link.now,
-            last_ping_response_time: link.now,
-            next_verification_time: draw_verification_time(link.now),
-            output_memory: OutputMemory::new(&link),
-            link,
+            first_use_deadline: has_unknown_filters.then(|| shared.now + FIRST_USE_TIMEOUT),
+            last_read_time: shared.now,
+            last_ping_response_time: shared.now,
+            next_verification_time: draw_verification_time(shared.now),
+            output_memory: OutputMemory::new(&shared),
+            shared,
             publishes,
             outbound,
             termination,
@@ -185,12 +185,12 @@ impl Connection {
     /// Returns `Ok` when the client has closed the connection.
     pub fn poll_exchange(&mut self, context: &mut Context) -> Poll<Result<(), CloseReason>> {
         prefetch_memory(self);
-        prefetch_memory(&*self.link.session);
-        prefetch_memory(&*self.link.timer);
+        prefetch_memory(&*self.shared.session);
+        prefetch_memory(&*self.shared.timer);
         self.outbound.as_deref().into_iter().for_each(prefetch_memory);
         self.publishes.prefetch_queues();
-        self.link.start_poll();
-        if self.link.now > self.link.timer.deadline() + MAX_WAKE_LATENESS {
+        self.shared.start_poll();
+        if self.shared.now > self.shared.timer.deadline() + MAX_WAKE_LATENESS {
             return Err(CloseReason::new(
                 DisconnectReasonCode::ServerBusy,
                 "the node was suspended",
@@ -198,67 +198,67 @@ impl Connection {
             .into();
         }
         self.handle_signals(context)?;
-        if self.next_verification_time <= self.link.now {
-            self.next_verification_time = draw_verification_time(self.link.now);
-            self.link.record.request_verification();
+        if self.next_verification_time <= self.shared.now {
+            self.next_verification_time = draw_verification_time(self.shared.now);
+            self.shared.record.request_verification();
         }
         self.poll_record(context)?;
         self.read_state = self.read_packets(context)?;
         if self.read_state == ReadState::Throttled {
-            self.link.packets.record_read_pause();
+            self.shared.packets.record_read_pause();
         }
-        self.link.throttled_since = (self.read_state == ReadState::Throttled)
-            .then(|| self.link.throttled_since.unwrap_or(self.link.now));
+        self.shared.throttled_since = (self.read_state == ReadState::Throttled)
+            .then(|| self.shared.throttled_since.unwrap_or(self.shared.now));
         // The end of the stream is behind publishes that cannot run, and the will must not wait for them.
         let is_unreadable =
             self.read_state == ReadState::Throttled && self.publishes.has_unavailable_cell();
         if self.read_state == ReadState::Closed
-            || (is_unreadable && self.link.packets.has_write_failed())
+            || (is_unreadable && self.shared.packets.has_write_failed())
         {
             return Ok(()).into();
         }
         let was_full = self.is_any_queue_full();
-        self.publishes.poll_progress(context, &mut self.link)?;
+        self.publishes.poll_progress(context, &mut self.shared)?;
         self.publishes.check_discarded_publishes()?;
         if let Some(outbound) = &mut self.outbound {
-            outbound.poll_progress(context, &mut self.link)?;
+            outbound.poll_progress(context, &mut self.shared)?;
         }
         self.check_keep_alive()?;
         self.check_first_use()?;
         self.check_zone_copy(context)?;
-        let was_write_blocked = !self.link.packets.has_write_capacity();
-        _ = self.link.packets.poll_flush(context);
+        let was_write_blocked = !self.shared.packets.has_write_capacity();
+        _ = self.shared.packets.poll_flush(context);
         if self.poll_record(context)?
             || (was_full && !self.is_any_queue_full())
-            || (was_write_blocked && self.link.packets.has_write_capacity())
+            || (was_write_blocked && self.shared.packets.has_write_capacity())
         {
             context.waker().wake_by_ref();
         }
-        self.output_memory.charge_output(&mut self.link, self.outbound.as_deref())?;
-        self.link.finish_poll(context);
+        self.output_memory.charge_output(&mut self.shared, self.outbound.as_deref())?;
+        self.shared.finish_poll(context);
         Poll::Pending
     }
 
     pub async fn close_connection(self: Box<Self>, result: Result<(), CloseReason>) {
-        let Self { mut link, mut publishes, outbound, output_memory, termination, .. } = *self;
-        link.session.record_close();
-        publishes.receipts.restore_uncompleted(&mut link.record);
+        let Self { mut shared, mut publishes, outbound, output_memory, termination, .. } = *self;
+        shared.session.record_close();
+        publishes.receipts.restore_uncompleted(&mut shared.record);
         let final_updates = outbound.map(|mut outbound| {
             // The client may reach no other node before its values expire.
             if result == Err(CloseReason::new_isolation()) {
-                outbound.send_fallbacks_early(&mut link);
+                outbound.send_fallbacks_early(&mut shared);
             }
-            outbound.store_progress(&mut link)
+            outbound.store_progress(&mut shared)
         });
         drop(output_memory);
-        let closing = termination.close_connection(&mut link, publishes, result.err());
+        let closing = termination.close_connection(&mut shared, publishes, result.err());
         tokio::join!(OptionFuture::from(final_updates), closing);
-        link.session.server.metrics.connections.dec();
+        shared.session.server.metrics.connections.dec();
     }
 
     fn handle_signals(&mut self, context: &Context) -> Result<(), CloseReason> {
-        let session = &self.link.session;
-        let is_stateful = self.termination.has_declared_will || self.link.record.is_persistent();
+        let session = &self.shared.session;
+        let is_stateful = self.termination.has_declared_will || self.shared.record.is_persistent();
         for signal in session.take_signals(context) {
             match signal {
                 Signal::Shutdown => {
@@ -275,7 +275,7 @@ impl Connection {
                 Signal::VerifyStatelessOwnership if is_stateful => {}
                 Signal::VerifyOwnership
                 | Signal::VerifyStatefulOwnership
-                | Signal::VerifyStatelessOwnership => _ = self.link.record.request_verification(),
+                | Signal::VerifyStatelessOwnership => _ = self.shared.record.request_verification(),
                 Signal::CatalogChanged if session.credential.is_revoked() => {
                     return Err(CloseReason::new(
                         DisconnectReasonCode::NotAuthorized,
@@ -285,7 +285,7 @@ impl Connection {
                 Signal::CatalogChanged => {
                     self.outbound
                         .iter_mut()
-                        .for_each(|outbound| outbound.refresh_routes(&self.link));
+                        .for_each(|outbound| outbound.refresh_routes(&self.shared));
                 }
                 Signal::Isolated
                     if self
@@ -312,34 +312,36 @@ impl Connection {
     /// Returns true if the record has loaded or committed something.
     fn poll_record(&mut self, context: &mut Context) -> Result<bool, CloseReason> {
         let mut has_progress = false;
-        while let Poll::Ready(event) = self.link.record.poll_event(context) {
+        while let Poll::Ready(event) = self.shared.record.poll_event(context) {
             has_progress = true;
             let RecordEvent::Loaded(entries) = event.map_err(convert_record_error)? else {
                 continue;
             };
-            self.link.session.signal_other_connections();
+            self.shared.session.signal_other_connections();
             for (key, value) in &entries {
                 if let EntryKey::Receipt(packet_id) = key {
                     self.publishes.receipts.load_receipt(*packet_id, value)?;
                 }
             }
             if self.outbound.is_some() || !entries.is_empty() {
-                let (outbound, link) = self.get_outbound();
-                outbound.load_record(link, &entries)?;
+                let (outbound, shared) = self.get_outbound();
+                outbound.load_record(shared, &entries)?;
             }
         }
-        if let Some(time) = self.link.record.get_stall_time().filter(|&time| time > self.link.now) {
-            self.link.request_wake(time);
+        if let Some(time) =
+            self.shared.record.get_stall_time().filter(|&time| time > self.shared.now)
+        {
+            self.shared.request_wake(time);
         }
         Ok(has_progress)
     }
 
-    fn get_outbound(&mut self) -> (&mut Outbound, &mut Link) {
-        (self.outbound.get_or_insert_with(|| Outbound::new(&self.link).into()), &mut self.link)
+    fn get_outbound(&mut self) -> (&mut Outbound, &mut ConnectionContext) {
+        (self.outbound.get_or_insert_with(|| Outbound::new(&self.shared).into()), &mut self.shared)
     }
 
     fn is_subscription_queue_full(&self) -> bool {
-        self.link.record.is_full()
+        self.shared.record.is_full()
             || self.outbound.as_ref().is_some_and(|outbound| outbound.subscriptions.is_full())
     }
 
@@ -349,19 +351,19 @@ impl Connection {
 
     fn read_packets(&mut self, context: &mut Context) -> Result<ReadState, CloseReason> {
         if self.read_state == ReadState::Throttled {
-            self.last_read_time = self.link.now;
-            self.link.session.record_contact(self.link.now);
+            self.last_read_time = self.shared.now;
+            self.shared.session.record_contact(self.shared.now);
         }
         for _ in 0..MAX_PACKETS_PER_POLL {
-            if !self.link.packets.has_response_capacity() {
+            if !self.shared.packets.has_response_capacity() {
                 return Ok(ReadState::AwaitingClient);
             }
-            let Poll::Ready(header) = self.link.packets.poll_header(context)? else {
+            let Poll::Ready(header) = self.shared.packets.poll_header(context)? else {
                 return Ok(ReadState::AwaitingClient);
             };
             let Some(header) = header else { return Ok(ReadState::Closed) };
             let is_filter_starting =
-                |outbound: &Outbound| outbound.subscriptions.is_filter_starting(self.link.now);
+                |outbound: &Outbound| outbound.subscriptions.is_filter_starting(self.shared.now);
             if (header.is_subscription_change() && self.is_subscription_queue_full())
                 || ((header.is_publish() || header.is_unsubscribe())
                     && self.outbound.as_deref().is_some_and(is_filter_starting))
@@ -369,27 +371,28 @@ impl Connection {
                 return Ok(ReadState::Throttled);
             }
             let discard_timeout = self.get_discard_timeout();
-            let intake = self.publishes.select_intake(&mut self.link, header, discard_timeout);
-            if intake == Intake::Wait {
+            let handling =
+                self.publishes.select_handling(&mut self.shared, header, discard_timeout);
+            if handling == PacketHandling::Wait {
                 return Ok(ReadState::Throttled);
             }
-            let skips_payload = intake == Intake::Discard;
+            let skips_payload = handling == PacketHandling::Discard;
             let Poll::Ready(packet) =
-                self.link.packets.poll_packet(context, header, skips_payload)?
+                self.shared.packets.poll_packet(context, header, skips_payload)?
             else {
                 return Ok(ReadState::AwaitingClient);
             };
             let Some(packet) = packet else { return Ok(ReadState::Closed) };
-            self.link.session.record_contact(self.link.now);
+            self.shared.session.record_contact(self.shared.now);
             match packet {
                 Packet::Disconnect(disconnect) => {
                     return self.handle_disconnect(&disconnect).map(|()| ReadState::Closed);
                 }
-                packet => self.handle_packet(packet, header, intake)?,
+                packet => self.handle_packet(packet, header, handling)?,
             }
-            self.publishes.poll_resolution(context, &mut self.link);
+            self.publishes.poll_resolution(context, &mut self.shared);
             self.publishes.release_packet_memory();
-            self.last_read_time = self.link.now;
+            self.last_read_time = self.shared.now;
         }
         context.waker().wake_by_ref();
         Ok(ReadState::AwaitingClient)
@@ -409,15 +412,15 @@ impl Connection {
         &mut self,
         packet: Packet,
         header: FixedHeader,
-        intake: Intake,
+        handling: PacketHandling,
     ) -> Result<(), CloseReason> {
         match packet {
             Packet::Publish(publish) => {
                 self.first_use_deadline = None;
-                self.publishes.push_publish(&mut self.link, publish, header, intake)?
+                self.publishes.push_publish(&mut self.shared, publish, header, handling)?
             }
             Packet::PublishRelease(release) => {
-                self.publishes.handle_release(&mut self.link, release.packet_id)?
+                self.publishes.handle_release(&mut self.shared, release.packet_id)?
             }
             Packet::PingRequest => self.send_ping_response(),
             packet => self.handle_subscriber_packet(packet)?,
@@ -427,25 +430,25 @@ impl Connection {
 
     fn handle_subscriber_packet(&mut self, packet: Packet) -> Result<(), CloseReason> {
         self.first_use_deadline.take_if(|_| matches!(packet, Packet::Subscribe(_)));
-        let (outbound, link) = self.get_outbound();
+        let (outbound, shared) = self.get_outbound();
         match packet {
             Packet::PublishReceived(ack) if !is_failure_code(ack.reason_code) => {
-                outbound.handle_receipt(link, ack.packet_id)
+                outbound.handle_receipt(shared, ack.packet_id)
             }
             Packet::PublishAck(PublishAck { packet_id, .. })
             | Packet::PublishReceived(PublishAck { packet_id, .. })
             | Packet::PublishComplete(PublishAck2 { packet_id, .. }) => {
-                outbound.handle_completion(link, packet_id)
+                outbound.handle_completion(shared, packet_id)
             }
             Packet::Subscribe(subscribe) if subscribe.id.is_some() => {
                 let code = DisconnectReasonCode::SubscriptionIdentifiersNotSupported;
                 return Err(CloseReason::new(code, "subscription identifiers are not available"));
             }
             Packet::Subscribe(subscribe) => {
-                link.session.relies_on_stored_session.store(false, Ordering::Relaxed);
-                outbound.handle_subscribe(link, subscribe)
+                shared.session.relies_on_stored_session.store(false, Ordering::Relaxed);
+                outbound.handle_subscribe(shared, subscribe)
             }
-            Packet::Unsubscribe(unsubscribe) => outbound.handle_unsubscribe(link, unsubscribe),
+            Packet::Unsubscribe(unsubscribe) => outbound.handle_unsubscribe(shared, unsubscribe),
             _ => {
                 return Err(CloseReason::new_protocol_error(
                     "the packet type is not valid in this state",
@@ -467,27 +470,27 @@ impl Connection {
     }
 
     fn send_ping_response(&mut self) {
-        self.link.packets.queue_packet(Packet::PingResponse);
-        self.last_ping_response_time = self.link.now;
+        self.shared.packets.queue_packet(Packet::PingResponse);
+        self.last_ping_response_time = self.shared.now;
     }
 
     /// Sends a client that this node cannot serve to another node.
     fn check_first_use(&mut self) -> Result<(), CloseReason> {
-        self.first_use_deadline.take_if(|_| self.link.record.is_loaded());
+        self.first_use_deadline.take_if(|_| self.shared.record.is_loaded());
         let Some(deadline) = &mut self.first_use_deadline else { return Ok(()) };
-        if *deadline <= self.link.now {
-            if self.link.session.server.is_isolated() {
+        if *deadline <= self.shared.now {
+            if self.shared.session.server.is_isolated() {
                 return Err(CloseReason::new_isolation());
             }
-            *deadline = self.link.now + FIRST_USE_TIMEOUT;
+            *deadline = self.shared.now + FIRST_USE_TIMEOUT;
         }
-        self.link.request_wake(*deadline);
+        self.shared.request_wake(*deadline);
         Ok(())
     }
 
     /// Fails once the zone proves to have filters that this connection lacks. The next one loads them.
     fn check_zone_copy(&mut self, context: &mut Context) -> Result<(), CloseReason> {
-        self.zone_read.take_if(|_| self.link.record.is_loaded());
+        self.zone_read.take_if(|_| self.shared.record.is_loaded());
         let Some(Poll::Ready(copy)) = self.zone_read.as_mut().map(|read| read.poll_unpin(context))
         else {
             return Ok(());
@@ -504,7 +507,7 @@ impl Connection {
     }
 
     fn check_keep_alive(&mut self) -> Result<(), CloseReason> {
-        let (now, timeout) = (self.link.now, self.keep_alive * 3 / 2);
+        let (now, timeout) = (self.shared.now, self.keep_alive * 3 / 2);
         if self.keep_alive.is_zero() {
             return Ok(());
         } else if self.read_state == ReadState::Throttled {
@@ -512,9 +515,9 @@ impl Connection {
             if now >= self.last_ping_response_time + self.keep_alive / 2 {
                 self.send_ping_response();
             }
-            self.link.request_wake(self.last_ping_response_time + self.keep_alive / 2);
+            self.shared.request_wake(self.last_ping_response_time + self.keep_alive / 2);
         } else if now < self.last_read_time + timeout {
-            self.link.request_wake(self.last_read_time + timeout);
+            self.shared.request_wake(self.last_read_time + timeout);
         } else {
             return Err(CloseReason::new(
                 DisconnectReasonCode::KeepAliveTimeout,

@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MqttServer;
-use crate::connection::{Connection, Link, SessionTerms};
+use crate::connection::{Connection, ConnectionContext, SessionTerms};
 use crate::drops::DropReason;
 use crate::inbound::{MAX_PENDING_PUBLISHES, PublishQueue};
 use crate::outbound::SessionCopy;
@@ -150,9 +150,9 @@ pub async fn accept_client(
     let Termination { connection_id, epoch, expiry_seconds, .. } = termination;
     let terms =
         SessionTerms { connection_id, epoch, expiry_seconds, is_resumed: is_session_present };
-    let link = Link::new(session, packets, record, terms, connect.receive_max);
+    let shared = ConnectionContext::new(session, packets, record, terms, connect.receive_max);
     let keep_alive = Duration::from_secs(connect.keep_alive.into());
-    Some(Connection::new(link, publishes, termination, keep_alive, record_copy).into())
+    Some(Connection::new(shared, publishes, termination, keep_alive, record_copy).into())
 }
 
 /// Records a drop for each publish behind the CONNECT of a closed connection, if its token is valid.

@@ -6,7 +6,7 @@ use cellswarm_control::Reservation;
 use rmqtt_codec::v5::DisconnectReasonCode;
 use tokio::time::Instant;
 
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::outbound::Outbound;
 use crate::wire::CloseReason;
 
@@ -24,34 +24,35 @@ pub struct OutputMemory {
 }
 
 impl OutputMemory {
-    pub fn new(link: &Link) -> Self {
-        let budget = &link.session.credential.memory.responses;
+    pub fn new(connection: &ConnectionContext) -> Self {
+        let budget = &connection.session.credential.memory.responses;
         Self { reservation: budget.create_reservation(UNRESERVED_BYTES), blocked_deadline: None }
     }
 
     /// Call it at the end of each poll, so that no task yields with memory that is not charged.
     pub fn charge_output(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         outbound: Option<&Outbound>,
     ) -> Result<(), CloseReason> {
-        let byte_count = link.packets.count_unsent_bytes()
-            + link.record.count_bytes()
+        let byte_count = connection.packets.count_unsent_bytes()
+            + connection.record.count_bytes()
             + outbound.map_or(0, Outbound::count_bytes);
         let is_waiting = byte_count > UNRESERVED_BYTES
-            && (!link.packets.has_write_capacity() || outbound.is_some_and(Outbound::has_backlog));
+            && (!connection.packets.has_write_capacity()
+                || outbound.is_some_and(Outbound::has_backlog));
         self.blocked_deadline.take_if(|(previous_count, _)| *previous_count != byte_count);
-        let mut has_room = true;
+        let mut has_capacity = true;
         if is_waiting {
-            let next_deadline = link.now + BLOCKED_TIMEOUT;
+            let next_deadline = connection.now + BLOCKED_TIMEOUT;
             let (_, deadline) = self.blocked_deadline.get_or_insert((byte_count, next_deadline));
-            if *deadline <= link.now {
-                has_room = self.reservation.try_resize(byte_count + MIN_FREE_BYTES);
+            if *deadline <= connection.now {
+                has_capacity = self.reservation.try_resize(byte_count + MIN_FREE_BYTES);
                 *deadline = next_deadline;
             }
-            link.request_wake(*deadline);
+            connection.request_wake(*deadline);
         }
-        if has_room && self.reservation.try_resize(byte_count) {
+        if has_capacity && self.reservation.try_resize(byte_count) {
             return Ok(());
         }
         let message = "this token's memory for undelivered events is in use; reconnect later";

@@ -18,7 +18,7 @@ use crate::MqttServer;
 use crate::client_list::{ClientPosition, ConnectionReport};
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
-use crate::session_store::{ClientIdentity, ClientKey, LastContact, Owner, Record};
+use crate::session_store::{ClientIdentity, ClientKey, LastContact, Owner, SessionRecord};
 
 #[derive(Clone, Copy)]
 pub enum Signal {
@@ -214,8 +214,8 @@ impl Session {
         LastContact::new(state, owner, &clock, self.signals.get_idle_time())
     }
 
-    pub fn get_record(&self) -> Record {
-        Record { control: self.server.control.clone(), client_key: self.client_key }
+    pub fn get_record(&self) -> SessionRecord {
+        SessionRecord { control: self.server.control.clone(), client_key: self.client_key }
     }
 
     /// True if the client has opened a later connection to this node.

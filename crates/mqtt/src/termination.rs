@@ -16,7 +16,7 @@ use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::announcements::Announcement;
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, PublishQueue};
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
@@ -93,11 +93,11 @@ impl Termination {
     /// `reason` is `None` if the client has closed the connection.
     pub async fn close_connection(
         self,
-        link: &mut Link,
+        shared: &mut ConnectionContext,
         publishes: PublishQueue,
         reason: Option<CloseReason>,
     ) {
-        let (session, is_claimed) = (link.session.clone(), link.record.is_claimed());
+        let (session, is_claimed) = (shared.session.clone(), shared.record.is_claimed());
         let is_discarded = self.has_declared_will && self.will.is_none();
         // A minority expects no answer from the record, and closes the socket after its own write.
         let is_urgent = is_discarded && session.server.control.node().may_be_isolated();
@@ -119,10 +119,10 @@ impl Termination {
         tokio::select! {
             biased;
             () = store_discard.then(|()| std::future::pending()) => {}
-            () = self.finish_connection(link, publishes, reason) => {}
+            () = self.finish_connection(shared, publishes, reason) => {}
         }
         let Session { server, client_key, .. } = &*session;
-        if !link.record.is_unanswered() {
+        if !shared.record.is_unanswered() {
             server.local_wills.remove_entry_if(*client_key, self.connection_id, |_| true);
         } else if server.local_wills.abandon_entry(*client_key, self.connection_id) {
             server.sweeper.schedule_abandoned_sweep(*client_key, self.has_declared_will);
@@ -131,23 +131,23 @@ impl Termination {
 
     async fn finish_connection(
         &self,
-        link: &mut Link,
+        shared: &mut ConnectionContext,
         mut publishes: PublishQueue,
         reason: Option<CloseReason>,
     ) {
-        let server = link.session.server.clone();
+        let server = shared.session.server.clone();
         // A client would resend unacknowledged publishes, and those at QoS 1 would run twice.
         if server.shutdown.is_cancelled() {
-            drain_publishes(link, &mut publishes).await;
+            drain_publishes(shared, &mut publishes).await;
         }
         // The client's next connection makes its own claim, which this one would only delay.
         if reason == Some(CloseReason::new_isolation()) && !self.has_declared_will {
-            link.record.abandon_claim();
+            shared.record.abandon_claim();
         }
         if let Some(reason) = reason {
-            let CloseReason { code, message } = self.verify_reason(&link.session, reason).await;
+            let CloseReason { code, message } = self.verify_reason(&shared.session, reason).await;
             tracing::info!(
-                client = &*link.session.client_label,
+                client = &*shared.session.client_label,
                 reason = message,
                 "closing an MQTT connection"
             );
@@ -155,22 +155,22 @@ impl Termination {
                 .metrics
                 .fenced_connections
                 .inc_by((code == DisconnectReasonCode::SessionTakenOver).into());
-            link.packets.queue_packet(Disconnect {
+            shared.packets.queue_packet(Disconnect {
                 reason_code: code,
                 reason_string: Some(message.into()),
                 ..Disconnect::default()
             });
         }
-        _ = timeout(CLOSE_TIMEOUT, link.packets.close_gracefully()).await;
+        _ = timeout(CLOSE_TIMEOUT, shared.packets.close_gracefully()).await;
         // Without a permit the socket stays open, so that the connection limit bounds these tasks.
         let permit = server.termination_permits.try_acquire();
         if permit.is_ok() {
-            link.packets = PacketStream::new(tokio::io::empty());
+            shared.packets = PacketStream::new(tokio::io::empty());
         }
         // A QoS 0 client may disconnect right after its publish.
-        drain_publishes(link, &mut publishes).await;
-        if let Some(delay) = self.end_session(link).await {
-            server.sweeper.schedule_client_sweep(link.session.client_key, delay);
+        drain_publishes(shared, &mut publishes).await;
+        if let Some(delay) = self.end_session(shared).await {
+            server.sweeper.schedule_client_sweep(shared.session.client_key, delay);
         }
     }
 
@@ -195,11 +195,11 @@ impl Termination {
     }
 
     /// Returns the delay after which a sweep must continue.
-    async fn end_session(&self, link: &mut Link) -> Option<Duration> {
-        let session = link.session.clone();
+    async fn end_session(&self, shared: &mut ConnectionContext) -> Option<Duration> {
+        let session = shared.session.clone();
         // The client of a stopping node keeps its will, and has until the sweep to reconnect.
         if session.server.shutdown.is_cancelled() && self.will.is_some() {
-            _ = link.record.flush_changes().await;
+            _ = shared.record.flush_changes().await;
             return None;
         }
         let end_time = Some(Instant::now());
@@ -212,10 +212,10 @@ impl Termination {
             self.will.as_ref().map_or(0, |will| will.delay_seconds.min(self.expiry_seconds));
         // Any other record only takes space, so the next periodic sweep is soon enough.
         let sweep_delay =
-            (self.has_declared_will || link.record.is_persistent()).then_some(OPERATION_TIMEOUT);
+            (self.has_declared_will || shared.record.is_persistent()).then_some(OPERATION_TIMEOUT);
         // A successor may end before its claim, which would leave the discarded will in the record.
-        let must_discard_will = self.will.is_none() && link.record.is_claimed();
-        let mut disconnection = pin!(self.record_disconnection(link));
+        let must_discard_will = self.will.is_none() && shared.record.is_claimed();
+        let mut disconnection = pin!(self.record_disconnection(shared));
         let mut has_run_will = false;
         let result = loop {
             if let Ok(result) = timeout(OPERATION_TIMEOUT, &mut disconnection).await {
@@ -266,10 +266,13 @@ impl Termination {
     }
 
     /// Returns the new value of the owner, unless the client has no record.
-    async fn record_disconnection(&self, link: &mut Link) -> Result<Option<Owner>, CellError> {
-        let disconnect_time = Some(link.session.server.control.node().read_clock().get_instant());
-        let record = link.session.get_record();
-        let (connected, expiry_seconds) = match link.record.flush_changes().await {
+    async fn record_disconnection(
+        &self,
+        shared: &mut ConnectionContext,
+    ) -> Result<Option<Owner>, CellError> {
+        let disconnect_time = Some(shared.session.server.control.node().read_clock().get_instant());
+        let record = shared.session.get_record();
+        let (connected, expiry_seconds) = match shared.record.flush_changes().await {
             Ok(Some(owner)) => (owner, self.expiry_seconds),
             Ok(None) => return Ok(None),
             // A claim or batch that fails can leave a stored will, which only the record may settle.
@@ -291,8 +294,8 @@ impl Termination {
             will_delay_seconds: self.will.as_ref().map(|will| will.delay_seconds),
             ..connected
         };
-        let contact = (link.session.has_client_id || connected.expiry_seconds > 0)
-            .then(|| link.session.build_last_contact(ClientState::Disconnected, &owner));
+        let contact = (shared.session.has_client_id || connected.expiry_seconds > 0)
+            .then(|| shared.session.build_last_contact(ClientState::Disconnected, &owner));
         match self.will {
             Some(_) => {
                 retry_transient(|| record.replace_owner(&connected, &owner, contact)).await?
@@ -305,34 +308,34 @@ impl Termination {
 }
 
 /// Gives up after [`CALL_TIMEOUT`], unless publishes that were read ahead have started meanwhile.
-async fn drain_publishes(link: &mut Link, publishes: &mut PublishQueue) {
+async fn drain_publishes(shared: &mut ConnectionContext, publishes: &mut PublishQueue) {
     let message = loop {
         let held_count = publishes.count_held_publishes();
-        match timeout(CALL_TIMEOUT, finish_publishes(link, publishes)).await {
+        match timeout(CALL_TIMEOUT, finish_publishes(shared, publishes)).await {
             Ok(Ok(())) => return,
             Ok(Err(CloseReason { message, .. })) => break message,
             Err(_)
                 if publishes.count_held_publishes() < held_count
-                    && !link.session.server.shutdown.is_cancelled() => {}
+                    && !shared.session.server.shutdown.is_cancelled() => {}
             Err(_) => break "its cell or its session did not answer".into(),
         }
     };
-    publishes.abandon_publishes(&link.session, &message)
+    publishes.abandon_publishes(&shared.session, &message)
 }
 
 async fn finish_publishes(
-    link: &mut Link,
+    shared: &mut ConnectionContext,
     publishes: &mut PublishQueue,
 ) -> Result<(), CloseReason> {
     poll_fn(|context| {
-        link.start_poll();
-        while let Poll::Ready(Ok(_)) = link.record.poll_writes(context) {}
-        publishes.poll_progress(context, link)?;
-        if let Poll::Ready(Ok(_)) = link.record.poll_writes(context) {
+        shared.start_poll();
+        while let Poll::Ready(Ok(_)) = shared.record.poll_writes(context) {}
+        publishes.poll_progress(context, shared)?;
+        if let Poll::Ready(Ok(_)) = shared.record.poll_writes(context) {
             context.waker().wake_by_ref();
         }
-        _ = link.packets.poll_flush(context);
-        link.finish_poll(context);
+        _ = shared.packets.poll_flush(context);
+        shared.finish_poll(context);
         if publishes.is_empty() { Poll::Ready(Ok(())) } else { Poll::Pending }
     })
     .await

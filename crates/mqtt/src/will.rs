@@ -32,7 +32,7 @@ use crate::inbound::{
 use crate::peers::Successor;
 use crate::retry::{OPERATION_TIMEOUT, is_temporary_failure};
 use crate::session::Session;
-use crate::session_store::{ClientKey, Owner, Record};
+use crate::session_store::{ClientKey, Owner, SessionRecord};
 
 /// It doubles with each further attempt.
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -76,7 +76,9 @@ impl EndedConnection {
         };
         let is_last = match owner {
             Some(owner) => {
-                Record { control: server.control.clone(), client_key }.verify_owner(&owner).await?;
+                SessionRecord { control: server.control.clone(), client_key }
+                    .verify_owner(&owner)
+                    .await?;
                 successor != Successor::Present
             }
             // The client of an isolated node has probably moved, which only its record can tell.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellswarm_engine::TypeRegistry;
 use cellswarm_membership::{Genesis, Member, Mode, PlacementRules};
-use cellswarm_protocol::{OfferedCall, OverloadPolicy, ReplicaSummary, Screening};
+use cellswarm_protocol::{OfferedCall, OverloadPolicy, Precheck, ReplicaSummary};
 use cellswarm_runtime::PeerCall;
 use cellswarm_storage::{NamedFiles, RetiredStore, StorageResult, StorageStatistics};
 use cellswarm_transport::SwarmKey;
@@ -75,8 +75,8 @@ impl NodeHandle {
         self.queue_request(request, timeout, OverloadPolicy::Wait, channel);
     }
 
-    /// Like [`Self::submit_tagged`], for a call that [`Self::screen_calls`] has just accepted.
-    pub fn submit_tagged_screened(
+    /// Like [`Self::submit_tagged`], for a call that [`Self::precheck_calls`] has just accepted.
+    pub fn submit_tagged_prechecked(
         &self,
         request: Request,
         timeout: Duration,
@@ -84,12 +84,12 @@ impl NodeHandle {
         results: &mpsc::UnboundedSender<TaggedResult>,
     ) {
         let channel = ResultChannel::Tagged(tag, results.clone());
-        self.queue_request(request, timeout, OverloadPolicy::Screened, channel);
+        self.queue_request(request, timeout, OverloadPolicy::Prechecked, channel);
     }
 
     /// Asks admission which of `calls` it has room for. Returns `None` if the node serves no cells.
-    pub async fn screen_calls(&self, calls: Vec<OfferedCall>) -> Option<Screening> {
-        self.run_job(move |event_loop| event_loop.runtime.screen_calls(&calls)).await.ok()?
+    pub async fn precheck_calls(&self, calls: Vec<OfferedCall>) -> Option<Precheck> {
+        self.run_job(move |event_loop| event_loop.runtime.precheck_calls(&calls)).await.ok()?
     }
 
     /// True if this node has found that it reaches no majority of the replicas of `cell`.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use cellswarm_storage::MemoryLevel;
 use cellswarm_types::memory::{
     AWAKE_REPLICA_BYTES, BYTES_PER_REPLICA, MAX_REPLICA_COUNT, MIN_REPLICA_COUNT, MemoryState,
-    NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES, VALUE_CACHE_BYTES, reduce_ceiling,
+    NODE_BYTES, PRESSURE_BYTES, REPLICA_TABLE_BYTES, VALUE_CACHE_BYTES, reduce_client_limit,
 };
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -74,7 +74,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     let publish_state = |displaced_bytes: u64| {
         let cache_bytes = (cache_bytes as u64)
             .saturating_sub(displaced_bytes)
-            .max(reduce_ceiling(cache_bytes, true) as u64) as usize;
+            .max(reduce_client_limit(cache_bytes, true) as u64) as usize;
         let state =
             MemoryState { is_under_pressure: is_under_memory_pressure(), max_replica_count };
         let is_exhausted = is_memory_exhausted();

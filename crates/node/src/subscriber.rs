@@ -18,7 +18,7 @@ use crate::shared::create_stopped_error;
 
 static NEXT_SUBSCRIBER_ID: AtomicU32 = AtomicU32::new(0);
 
-pub(crate) struct Delivery {
+pub(crate) struct UpdateBatch {
     pub updates: UpdateResult,
     /// The swarm's clocks, and when they were read.
     pub clock: (ClockReading, Instant),
@@ -37,7 +37,7 @@ pub struct Subscriber {
     last_index: Option<u32>,
     updates: VecDeque<Update>,
     clock: Option<(ClockReading, Instant)>,
-    pending_delivery: Option<oneshot::Receiver<Delivery>>,
+    pending_batch: Option<oneshot::Receiver<UpdateBatch>>,
 }
 
 impl NodeHandle {
@@ -49,7 +49,7 @@ impl NodeHandle {
             last_index: None,
             updates: VecDeque::new(),
             clock: None,
-            pending_delivery: None,
+            pending_batch: None,
         }
     }
 }
@@ -105,14 +105,14 @@ impl Subscriber {
             if self.subscriptions.is_empty() {
                 return Poll::Pending;
             }
-            let receiver = self.pending_delivery.get_or_insert_with(|| {
+            let receiver = self.pending_batch.get_or_insert_with(|| {
                 let (id, (sender, receiver)) = (self.id, oneshot::channel());
                 self.node.queue_job(move |event_loop| event_loop.request_updates(id, sender));
                 receiver
             });
             let result = ready!(Pin::new(receiver).poll(context));
-            self.pending_delivery = None;
-            let Delivery { updates, clock } = result.map_err(|_| create_stopped_error())?;
+            self.pending_batch = None;
+            let UpdateBatch { updates, clock } = result.map_err(|_| create_stopped_error())?;
             (self.updates, self.clock) = (updates?.into(), Some(clock));
         }
     }

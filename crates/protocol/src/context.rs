@@ -21,11 +21,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::background_budget::BackgroundBudget;
 use crate::batching::Batching;
-use crate::delivery::DeliveryRegistry;
 use crate::engine_health::EngineHealth;
 use crate::failure_reports::FailureReports;
 use crate::health::{CommitTimes, LatePeers};
 use crate::host_balancer::HostBalancer;
+use crate::inbound_request::InboundRegistry;
 use crate::ingress::Submission;
 use crate::message::{Message, get_cell_transfer_key};
 use crate::peer_monitor::PeerMonitor;
@@ -101,7 +101,7 @@ pub(crate) struct NodeState {
     pub transition_log: RateBucket,
     /// Paces the first writes of new cells during a backlog of transfers.
     pub first_writes: RateBucket,
-    pub deliveries: DeliveryRegistry,
+    pub inbound_requests: InboundRegistry,
     pub batching: Batching,
     pub statistics: Statistics,
     /// Messages from this node to itself.
@@ -342,7 +342,7 @@ impl Context<'_> {
         has_majority
     }
 
-    pub fn is_willing_to_host(&self, peer: ReplicaId) -> bool {
+    pub fn accepts_cells(&self, peer: ReplicaId) -> bool {
         matches!(self.get_status(peer), PeerStatus::Stable | PeerStatus::Starting)
     }
 

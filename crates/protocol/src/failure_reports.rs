@@ -94,7 +94,7 @@ impl Context<'_> {
     pub fn is_first_successor(&self, host: ReplicaId, config: &Config) -> bool {
         let can_host = |&&member: &&ReplicaId| {
             member != host
-                && self.is_willing_to_host(member)
+                && self.accepts_cells(member)
                 && !self.is_down(member)
                 && !self.environment.is_verifying_disk(member)
         };

@@ -61,25 +61,25 @@ impl Context<'_> {
     }
 
     /// True if `successor` may take a cell from `host`, although that still claims it.
-    pub fn may_depose(&self, host: ReplicaId, successor: ReplicaId) -> bool {
-        self.is_degraded(host) && self.is_willing_to_host(successor)
+    pub fn may_preempt(&self, host: ReplicaId, successor: ReplicaId) -> bool {
+        self.is_degraded(host) && self.accepts_cells(successor)
     }
 
     /// True if `host` is degraded, and this node has room for its cells.
-    pub fn can_relieve(&self, host: ReplicaId) -> bool {
-        self.may_depose(host, self.local_replica())
+    pub fn can_offload(&self, host: ReplicaId) -> bool {
+        self.may_preempt(host, self.local_replica())
             && !self.is_overloaded()
             && !self.node.memory.is_under_pressure
             && !self.node.balancer.is_dedicated()
     }
 
-    /// Like [`Self::can_relieve`], for a cell that no request waits for. Unless it has timers or
+    /// Like [`Self::can_offload`], for a cell that no request waits for. Unless it has timers or
     /// sends, it waits until this node has spare capacity, so that the takeovers delay no other cell.
-    pub fn can_relieve_unused_cell(&self, host: ReplicaId, status: &ValueStatus) -> bool {
+    pub fn can_offload_unused_cell(&self, host: ReplicaId, status: &ValueStatus) -> bool {
         let scheduler = &self.node.scheduler;
         let is_busy =
             scheduler.load.was_recently_congested(self.now) || scheduler.value_loads.is_busy();
-        self.can_relieve(host) && !(status.is_idle() && is_busy)
+        self.can_offload(host) && !(status.is_idle() && is_busy)
     }
 
     /// Returns the duration of the quickest recent commit, which timeouts follow if all disks are

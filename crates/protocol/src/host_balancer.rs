@@ -197,8 +197,9 @@ impl HostBalancer {
     /// Notes a hosted cell that another member could take. `congested_count` is the result of
     /// [`Self::count_congested_messages`].
     pub fn record_movable_cell(&mut self, cell: CellId, rate: MessageRate, congested_count: u8) {
-        let repays_move = congested_count >= MOVE_COST || is_mutation_active("ignore_move_cost");
-        if (self.congested_since.is_some() && repays_move) || self.dedicated_until.is_some() {
+        let exceeds_move_cost =
+            congested_count >= MOVE_COST || is_mutation_active("ignore_move_cost");
+        if (self.congested_since.is_some() && exceeds_move_cost) || self.dedicated_until.is_some() {
             self.busiest_cells.push(Reverse((rate, cell)));
             if self.busiest_cells.len() > MAX_HANDOVERS_PER_PASS {
                 self.busiest_cells.pop();

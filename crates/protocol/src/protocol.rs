@@ -13,8 +13,8 @@ use cellswarm_types::{
 };
 
 use crate::context::{Context, NodeState, RunOwner};
-use crate::delivery::Delivery;
-use crate::ingress::{Caller, Ingress, OfferedCall, OverloadPolicy, Screening, Submission};
+use crate::inbound_request::InboundRequest;
+use crate::ingress::{Caller, Ingress, OfferedCall, OverloadPolicy, Precheck, Submission};
 use crate::maintenance::Maintenance;
 use crate::message::{Message, Origin};
 use crate::proxy::Proxies;
@@ -90,14 +90,14 @@ impl Protocol {
         components.ingress.submit(context, &components.replicas, submission);
     }
 
-    /// Submit the accepted calls with [`OverloadPolicy::Screened`], in the next turn.
-    pub fn screen_calls(
+    /// Submit the accepted calls with [`OverloadPolicy::Prechecked`], in the next turn.
+    pub fn precheck_calls(
         &mut self,
         environment: &mut dyn Environment,
         calls: &[OfferedCall],
-    ) -> Screening {
+    ) -> Precheck {
         let (components, context) = &mut self.split(environment);
-        components.ingress.screen_calls(context, &components.replicas, calls)
+        components.ingress.precheck_calls(context, &components.replicas, calls)
     }
 
     /// True if this node has found that it reaches no majority of the replicas of `cell`.
@@ -116,8 +116,8 @@ impl Protocol {
     }
 
     /// Returns the answers to [`SubscriptionCommand::RequestUpdates`]. Call it after `advance`.
-    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, UpdateResult)> {
-        std::mem::take(&mut self.components.subscriptions.deliveries)
+    pub fn take_update_batches(&mut self) -> Vec<(SubscriberId, UpdateResult)> {
+        std::mem::take(&mut self.components.subscriptions.update_batches)
     }
 
     /// Handles a message from the authenticated peer `from`. A malformed one is dropped.
@@ -376,7 +376,7 @@ impl Protocol {
             dormant_replica_count: packed.count_dormant_replicas() as u64,
             tombstone_count: replicas.count_tombstones() as u64,
             pending_request_count: ingress.count_requests() as u64,
-            held_request_count: self.node.deliveries.count_requests() as u64,
+            held_request_count: self.node.inbound_requests.count_requests() as u64,
             shared_link_delay: self.node.peers.get_shared_delay(),
             queue_delay: self.node.scheduler.load.get_delay(),
             max_replica_count: self.node.memory.max_replica_count,
@@ -415,7 +415,7 @@ impl Components {
             Message::Request(forwarded)
                 if forwarded.uses_proxy && forwarded.return_path.is_empty() =>
             {
-                proxies.handle_request(context, Delivery::new(from, forwarded, context.now))
+                proxies.handle_request(context, InboundRequest::new(from, forwarded, context.now))
             }
             Message::Requests(batch) => replicas.handle_request_batch(context, from, &batch),
             Message::RequestsLost { cell, indexes } => {
@@ -423,7 +423,7 @@ impl Components {
                 proxies.handle_loss(context, from, cell, indexes)
             }
             Message::Request(forwarded) => {
-                replicas.handle_request(context, Delivery::new(from, forwarded, context.now))
+                replicas.handle_request(context, InboundRequest::new(from, forwarded, context.now))
             }
             Message::Reply(mut reply) => {
                 ingress.prefetch_request(reply.number.counter);

@@ -4,7 +4,7 @@
 use cellswarm_types::{Invocation, Request, RunCost};
 
 use crate::context::Context;
-use crate::delivery::get_request_cost;
+use crate::inbound_request::get_request_cost;
 use crate::replica_table::{MAX_PREFETCHED_CELLS, PrefetchDepth, ReplicaTable};
 
 /// A forecast takes no further cell once it has this many requests.

@@ -19,7 +19,7 @@ use cellswarm_api::frame::{
 use cellswarm_api::headers::MAX_TIMEOUT_MS;
 use cellswarm_control::{Call, Control, Credential, Deadline, Reservation};
 use cellswarm_node::TaggedResult;
-use cellswarm_protocol::{OfferedCall, Screening};
+use cellswarm_protocol::{OfferedCall, Precheck};
 use cellswarm_types::{CellError, CellName, CellResult, ErrorCode, Operation, Request};
 use futures_util::future::{Fuse, FusedFuture, FutureExt};
 use slab::Slab;
@@ -38,13 +38,13 @@ const BACKPRESSURE_BYTES: usize = 64 << 10;
 /// This many response bytes fill a packet, so they do not wait for the end of a pause.
 const FULL_PACKET_BYTES: usize = 1300;
 const MAX_RESULTS_PER_BATCH: usize = 32;
-/// A connection's calls are screened for this long after one was refused.
-const SCREENING_DURATION: Duration = Duration::from_secs(1);
+/// A connection's calls are prechecked for this long after one was refused.
+const PRECHECK_DURATION: Duration = Duration::from_secs(1);
 /// The system calls for a few refusals cost more than the refusals, so an overloaded node reads a
-/// screened connection only at this interval.
+/// prechecked connection only at this interval.
 const OVERLOAD_READ_PAUSE: Duration = Duration::from_millis(80);
-/// The input that one screening covers, unless a single frame is longer.
-const MAX_SCREENED_BYTES: usize = 64 << 10;
+/// The input that one precheck covers, unless a single frame is longer.
+const MAX_PRECHECKED_BYTES: usize = 64 << 10;
 /// A read within this time of the previous input has waited too briefly to justify a system call.
 const MIN_MEASURED_INPUT_AGE: Duration = Duration::from_millis(100);
 
@@ -64,7 +64,7 @@ pub struct Session {
     request_memory: Reservation,
     response_memory: Reservation,
     last_latency: Duration,
-    screening_end_time: Instant,
+    precheck_end_time: Instant,
     /// Holds at most one result for each entry of `requests`.
     results: mpsc::UnboundedReceiver<TaggedResult>,
     result_sender: mpsc::UnboundedSender<TaggedResult>,
@@ -99,7 +99,7 @@ impl Session {
             request_memory: memory.requests.create_reservation(UNRESERVED_BYTES),
             response_memory: memory.responses.create_reservation(UNRESERVED_BYTES),
             last_latency: Duration::ZERO,
-            screening_end_time: Instant::now(),
+            precheck_end_time: Instant::now(),
             results,
             result_sender,
         }
@@ -114,12 +114,12 @@ impl Session {
         let (mut is_open, mut needs_flush) = (true, false);
         let mut write_pause = std::pin::pin!(Fuse::terminated());
         let mut read_pause = std::pin::pin!(Fuse::terminated());
-        let mut screening = std::pin::pin!(Fuse::terminated());
-        while is_open || needs_flush || !self.requests.is_empty() || !screening.is_terminated() {
+        let mut precheck = std::pin::pin!(Fuse::terminated());
+        while is_open || needs_flush || !self.requests.is_empty() || !precheck.is_terminated() {
             let can_read = is_open
                 && self.can_accept_request()
                 && read_pause.is_terminated()
-                && screening.is_terminated();
+                && precheck.is_terminated();
             let can_write = write_pause.is_terminated() || self.output.len() >= FULL_PACKET_BYTES;
             self.input.reserve(if can_read { READ_BUFFER_BYTES } else { 0 });
             tokio::select! {
@@ -136,10 +136,10 @@ impl Session {
                 }
                 () = &mut write_pause => {}
                 () = &mut read_pause => {}
-                result = &mut screening => {
-                    let result: Option<Screening> = result;
+                result = &mut precheck => {
+                    let result: Option<Precheck> = result;
                     if result.as_ref().is_some_and(|result| result.is_node_saturated)
-                        && self.input.len() < MAX_SCREENED_BYTES / 2
+                        && self.input.len() < MAX_PRECHECKED_BYTES / 2
                     {
                         read_pause.set(tokio::time::sleep(OVERLOAD_READ_PAUSE).fuse());
                     }
@@ -148,18 +148,18 @@ impl Session {
                 () = &mut shutdown, if is_open => is_open = false,
                 length = reader.read_buf(&mut self.input), if can_read => {
                     is_open = length? > 0;
-                    if self.needs_screening() {
+                    if self.needs_precheck() {
                         self.read_available_input(&mut reader)?;
                     }
                     self.record_input_time();
                 }
             }
-            if screening.is_terminated() && !self.input.is_empty() {
-                if !(self.needs_screening() && self.can_hold_input()) {
+            if precheck.is_terminated() && !self.input.is_empty() {
+                if !(self.needs_precheck() && self.can_hold_input()) {
                     self.start_requests(&mut request_codec, None)?;
                 } else if let Some(calls) = self.list_offered_calls(&request_codec)? {
                     let control = self.state.control.clone();
-                    screening.set(async move { control.node().screen_calls(calls).await }.fuse());
+                    precheck.set(async move { control.node().precheck_calls(calls).await }.fuse());
                 }
             }
             self.update_request_memory()?;
@@ -181,13 +181,14 @@ impl Session {
             && self.output.len() < BACKPRESSURE_BYTES
     }
 
-    fn needs_screening(&self) -> bool {
-        Instant::now() < self.screening_end_time
+    fn needs_precheck(&self) -> bool {
+        Instant::now() < self.precheck_end_time
     }
 
     /// Reads what has already arrived, as far as the token's budget allows.
     fn read_available_input(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
-        while self.input.len() < MAX_SCREENED_BYTES && self.reserve_request_bytes(self.input.len())
+        while self.input.len() < MAX_PRECHECKED_BYTES
+            && self.reserve_request_bytes(self.input.len())
         {
             self.input.reserve(self.input.len());
             let Some(1..) = reader.read_buf(&mut self.input).now_or_never().transpose()? else {
@@ -212,20 +213,20 @@ impl Session {
         Ok(Some(calls).filter(|calls| !calls.is_empty()))
     }
 
-    /// Starts or refuses the requests that `screening` covers. Without one, starts the complete
+    /// Starts or refuses the requests that `precheck` covers. Without one, starts the complete
     /// requests in `input`, as far as the limits allow.
     fn start_requests(
         &mut self,
         codec: &mut RequestCodec,
-        screening: Option<Screening>,
+        precheck: Option<Precheck>,
     ) -> io::Result<()> {
         let mut input = std::mem::take(&mut self.input);
         let (mut remainder, start_time) = (&input[..], Instant::now());
-        if let Some(Screening { is_accepted, refusal, .. }) = screening {
+        if let Some(Precheck { is_accepted, refusal, .. }) = precheck {
             let mut refusal_count = 0;
             for is_accepted in is_accepted {
                 let frame = codec.decode_frame(&mut remainder).ok().flatten();
-                let frame = frame.expect("a screened frame has been decoded before");
+                let frame = frame.expect("a prechecked frame has been decoded before");
                 if is_accepted {
                     self.start_request(start_time, frame, true);
                 } else {
@@ -234,7 +235,7 @@ impl Session {
                 }
             }
             if refusal_count > 0 {
-                self.screening_end_time = start_time + SCREENING_DURATION;
+                self.precheck_end_time = start_time + PRECHECK_DURATION;
                 self.state.metrics.record_refusals(refusal_count);
             }
         } else {
@@ -264,10 +265,10 @@ impl Session {
         self.reserve_request_bytes(0) || self.input.len() <= UNRESERVED_BYTES
     }
 
-    fn start_request(&mut self, start_time: Instant, frame: RequestFrame, is_screened: bool) {
+    fn start_request(&mut self, start_time: Instant, frame: RequestFrame, is_prechecked: bool) {
         let (client_tag, payload_bytes) = (frame.tag, 0);
         let tag = self.requests.insert(PendingRequest { client_tag, payload_bytes, start_time });
-        if let Err(error) = self.submit_request(tag, frame, is_screened) {
+        if let Err(error) = self.submit_request(tag, frame, is_prechecked) {
             self.queue_response(start_time, tag as u64, Err(error));
         }
     }
@@ -276,7 +277,7 @@ impl Session {
         &mut self,
         tag: usize,
         frame: RequestFrame,
-        is_screened: bool,
+        is_prechecked: bool,
     ) -> Result<(), CellError> {
         let cell = frame.cell.parse()?;
         let age = self.requests[tag].start_time - self.input_time;
@@ -300,7 +301,7 @@ impl Session {
                         control.submit_audited_call(&credential, "binary", request, deadline);
                     _ = results.send((tag, Box::pin(call).await));
                 }
-                Ok(request) if is_screened => control.node().submit_tagged_screened(
+                Ok(request) if is_prechecked => control.node().submit_tagged_prechecked(
                     request,
                     deadline.get_remaining_time(),
                     tag,
@@ -335,7 +336,7 @@ impl Session {
         let status =
             result.as_ref().map_or_else(|error| to_status_code(error.code), |_| StatusCode::OK);
         if status == StatusCode::TOO_MANY_REQUESTS {
-            self.screening_end_time = now + SCREENING_DURATION;
+            self.precheck_end_time = now + PRECHECK_DURATION;
         }
         self.last_latency = now - request.start_time;
         self.state.metrics.record_response(status, self.last_latency);

@@ -97,7 +97,7 @@ impl Batch {
 
     fn format_json(&self) -> String {
         #[derive(Serialize)]
-        struct Record<'a> {
+        struct EventRecord<'a> {
             cell: &'a CellName,
             event: &'a str,
             token: String,
@@ -108,9 +108,9 @@ impl Batch {
         }
         #[derive(Serialize)]
         struct Body<'a> {
-            events: Vec<Record<'a>>,
+            events: Vec<EventRecord<'a>>,
         }
-        let records = self.entries.iter().map(|Entry { cell, event, .. }| Record {
+        let records = self.entries.iter().map(|Entry { cell, event, .. }| EventRecord {
             cell,
             event: &event.name,
             token: event.token.to_string(),

@@ -195,7 +195,7 @@ impl Reader {
         let cached = self.partitions.entry(stored.partition).or_default();
         cached.last_use = self.load_count;
         cached.load_count = cached.load_count.saturating_add(1);
-        self.make_room(shared, stored.partition, 0);
+        self.free_capacity(shared, stored.partition, 0);
         let mut has_missed = false;
         for (file, extent) in &stored.chunks {
             if let Some(chunk) = self.partitions[&stored.partition].chunks.get(extent) {
@@ -203,7 +203,7 @@ impl Reader {
                 continue;
             }
             if !std::mem::replace(&mut has_missed, true) {
-                self.relieve_cache(shared, stored.partition);
+                self.shrink_cache(shared, stored.partition);
             }
             match file.read_entry(*extent)?.map(IndexedChunk::new) {
                 Some(chunk) => {
@@ -218,7 +218,7 @@ impl Reader {
     }
 
     /// Evicts the least recently used partitions except `id`. Returns true once `byte_count` more fit.
-    fn make_room(&mut self, shared: &Shared, id: PartitionId, byte_count: u64) -> bool {
+    fn free_capacity(&mut self, shared: &Shared, id: PartitionId, byte_count: u64) -> bool {
         let cache_bytes = shared.reduce_memory_limit(shared.options.get_chunk_cache_bytes());
         while self.cached_bytes + byte_count > cache_bytes {
             let others = self.partitions.iter_mut();
@@ -240,7 +240,7 @@ impl Reader {
         chunk: IndexedChunk,
     ) {
         let byte_count = u64::from(extent.length);
-        if !self.make_room(shared, id, byte_count) {
+        if !self.free_capacity(shared, id, byte_count) {
             return;
         }
         let cached = self.partitions.get_mut(&id).expect("read_chunks has added the partition");
@@ -251,7 +251,7 @@ impl Reader {
 
     /// Forgets the folded partitions except `current`. If the chunks of the busy ones would fill most
     /// of the cache, asks for the folds of the largest, after which their loads need no chunk.
-    fn relieve_cache(&mut self, shared: &Shared, current: PartitionId) {
+    fn shrink_cache(&mut self, shared: &Shared, current: PartitionId) {
         let mut state = shared.lock_state();
         let partitions = &state.catalog.partitions;
         self.retain_partitions(|id, _| id == current || partitions.contains_key(&id));

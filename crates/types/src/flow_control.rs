@@ -100,7 +100,7 @@ pub const CONGESTION_MEMORY: Duration = Duration::from_millis(400);
 
 // The window of an ingress
 
-/// Added in each congested interval. It keeps a floor of 32 when the window is not the cause.
+/// Added in each congested interval. It keeps a minimum of 32 when the window is not the cause.
 pub const CONGESTED_WINDOW_INCREMENT: u32 = 4;
 /// The same while a shared link is overloaded. Each request in flight then lengthens a path's backlog.
 pub const FULL_LINK_WINDOW_INCREMENT: u32 = 1;
@@ -114,7 +114,7 @@ pub const MIN_CONGESTED_HOSTS: u32 = 3;
 /// The hosts are judged on at least this many answers. With slow handlers, an interval has fewer.
 pub const ANSWERS_PER_SAMPLE: u32 = 8;
 pub const MAX_SAMPLE_INTERVALS: u32 = 10;
-/// The floor while every host is congested. Longer queues there would cause retransmissions.
+/// The minimum while every host is congested. Longer queues there would cause retransmissions.
 pub const MIN_WINDOW_SIZE: u32 = 12;
 
 // Admission at an ingress

@@ -1,9 +1,9 @@
 //! The memory budget of a node with its child processes. Every node-wide limit in bytes is here.
 //!
 //! Four parts are fixed. The rest is shared by compiled code, script processes, connections and
-//! buffers. Each buffer has a ceiling that holds its largest item, so together the ceilings exceed
+//! buffers. Each buffer has a limit that holds its largest item, so together they exceed
 //! the shared part. The node therefore measures its memory, and above [`PRESSURE_BYTES`] it divides
-//! the ceilings that clients can fill by [`PRESSURE_DIVISOR`]. See docs/flow-control.md.
+//! the limits that clients can fill by [`PRESSURE_DIVISOR`]. See docs/flow-control.md.
 
 use crate::MAX_PAYLOAD_BYTES;
 
@@ -19,7 +19,7 @@ pub const REPLICA_TABLE_BYTES: usize = 8 * MIB;
 /// The default of `--cache-mib`.
 pub const VALUE_CACHE_BYTES: usize = 8 * MIB;
 const SHARED_BYTES: usize = 22 * MIB;
-/// For the growth between two measurements, and for the reduced ceilings.
+/// For the growth between two measurements, and for the reduced limits.
 const RESERVE_BYTES: usize = 6 * MIB;
 
 /// The anonymous memory from which a node with default settings is under pressure.
@@ -48,7 +48,7 @@ pub const CONNECTION_BYTES: usize = 32 * MIB;
 /// A higher `--max-connections` raises [`CONNECTION_BYTES`] to this much for each.
 pub const MEAN_BYTES_PER_CONNECTION: usize = CONNECTION_BYTES / 2560;
 
-// The ceilings that clients can fill.
+// The limits that clients can fill.
 
 /// Request bodies. Unread responses have as much again. It exceeds the export of the largest cell.
 pub const CLIENT_BUFFER_BYTES: usize = 8 * MIB;
@@ -58,7 +58,7 @@ pub const STALLED_PUBLISH_BYTES: usize = 4 * MIB;
 /// Clients' requests. A node has this much as an ingress, and again as a host.
 pub const NEW_REQUEST_BYTES: usize = 4 * MIB;
 
-// The ceilings of admitted work, which follows the admission of requests.
+// The limits of admitted work, which follows the admission of requests.
 
 /// Sends and requests to system cells, as an ingress and again as a host.
 pub const COMMITTED_REQUEST_BYTES: usize = MIB;
@@ -79,16 +79,16 @@ pub const UNSYNCED_LOG_BYTES: usize = 8 * MIB;
 /// Multi-packet messages in one direction.
 pub const TRANSFER_BYTES: usize = 7 * MIB;
 
-const CLIENT_CEILING_BYTES: usize =
+const CLIENT_LIMIT_BYTES: usize =
     2 * CLIENT_BUFFER_BYTES + HTTP_CALL_BYTES + STALLED_PUBLISH_BYTES + 2 * NEW_REQUEST_BYTES;
 
 const _: () = {
     assert!(EXECUTABLE_BYTES + PRESSURE_BYTES + RESERVE_BYTES == NODE_BYTES);
-    assert!(CLIENT_CEILING_BYTES / PRESSURE_DIVISOR <= RESERVE_BYTES);
+    assert!(CLIENT_LIMIT_BYTES / PRESSURE_DIVISOR <= RESERVE_BYTES);
     assert!(NEW_REQUEST_BYTES / PRESSURE_DIVISOR >= MAX_PAYLOAD_BYTES);
     // No single kind of client traffic causes pressure.
     assert!(2 * CLIENT_BUFFER_BYTES < SHARED_BYTES && HTTP_CALL_BYTES < SHARED_BYTES);
-    // Committed work is never shed, so it must fit beside the reduced ceilings.
+    // Committed work is never shed, so it must fit beside the reduced limits.
     assert!(
         2 * (COMMITTED_REQUEST_BYTES + QUEUED_EVENT_BYTES)
             + WITHHELD_REPLY_BYTES
@@ -111,7 +111,7 @@ pub struct MemoryState {
     pub max_replica_count: Option<u64>,
 }
 
-/// Returns the part of a client's `ceiling` that applies.
-pub const fn reduce_ceiling(ceiling: usize, is_under_pressure: bool) -> usize {
-    if is_under_pressure { ceiling / PRESSURE_DIVISOR } else { ceiling }
+/// Returns the part of a client's `limit` that applies.
+pub const fn reduce_client_limit(limit: usize, is_under_pressure: bool) -> usize {
+    if is_under_pressure { limit / PRESSURE_DIVISOR } else { limit }
 }

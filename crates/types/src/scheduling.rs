@@ -27,7 +27,7 @@ impl WorkClass {
         [Self::Recovery, Self::Committed, Self::New, Self::Background];
 }
 
-/// Chooses among the waiting classes by priority, with a floor for each.
+/// Chooses among the waiting classes by priority, with a minimum share for each.
 #[derive(Clone, Debug, Default)]
 pub struct ClassSelector {
     skipped_turns: [u8; WorkClass::COUNT],

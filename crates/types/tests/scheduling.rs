@@ -4,7 +4,7 @@ use cellswarm_types::WorkClass::*;
 use cellswarm_types::{ClassSelector, RateBucket, Timestamp, fits_share};
 
 #[test]
-fn highest_class_goes_first_and_every_class_keeps_its_floor() {
+fn highest_class_goes_first_and_every_class_keeps_its_minimum_share() {
     let mut selector = ClassSelector::default();
     assert_eq!(selector.select_class(|_| false), None);
     assert_eq!(selector.select_class(|class| class != Recovery), Some(Committed));

@@ -9,7 +9,7 @@ use cellswarm_types::{CellName, PeerStatus, ReplicaId, Section, Table, ValueStat
 
 use crate::Simulation;
 
-/// Exceeds the time for which a member in a crash loop or in probation gets no cells back.
+/// Exceeds the time for which a member in a crash loop or in hold-down gets no cells back.
 pub(crate) const MAX_STARTING_PERIOD: Duration = Duration::from_secs(400);
 
 type Replicas = BTreeMap<NodeIndex, ReplicaSummary>;
@@ -97,7 +97,7 @@ fn check_replicas(
     let members = &header.config.members;
     let is_target =
         |(node, _)| simulation.get_membership(node).select_move_target(cell, members) == *members;
-    // A member that has restarted repeatedly stays `Starting` for minutes, and one that has relapsed `Degraded`.
+    // A member that has restarted repeatedly stays `Starting` for minutes, and one that has degraded repeatedly `Degraded`.
     let status = simulation.get_membership(host).get_peer_status(members[0]);
     let is_host_preferred = get_replica_id(simulation, host) == members[0]
         || matches!(status, PeerStatus::Starting | PeerStatus::Degraded);

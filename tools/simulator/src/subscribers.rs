@@ -83,7 +83,7 @@ impl Subscribers {
 
     /// Records the updates that the last batch of `process` delivered, and asks for more.
     pub fn receive_updates(&mut self, now: Timestamp, process: &mut Process) {
-        for (id, updates) in process.runtime.take_deliveries() {
+        for (id, updates) in process.runtime.take_update_batches() {
             for Update { kind, .. } in updates.expect("the patterns fit the memory budget") {
                 tracing::debug!(time = now.0, ?id, ?kind, "update");
                 if let UpdateKind::Batch(batch) = kind {

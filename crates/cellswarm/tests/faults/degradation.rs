@@ -31,7 +31,7 @@ async fn find_host(testbed: &Testbed) -> Result<NodeIndex> {
 }
 
 /// Fails unless `node` hosts no cell, and the members and the findings name it with `cause`.
-async fn check_relief(testbed: &Testbed, node: NodeIndex, cause: &str) -> Result<()> {
+async fn check_offload(testbed: &Testbed, node: NodeIndex, cause: &str) -> Result<()> {
     let (name, client) = (testbed.get_node_name(node), testbed.get_client(0));
     let members = client.list_members().await?.members;
     let member = members.into_iter().find(|member| member.name == name);
@@ -53,7 +53,7 @@ fn check_degraded_host(cause: &str, set_fault: impl Fn(&Testbed, NodeIndex, bool
         let host = find_host(testbed).await?;
         set_fault(testbed, host, true);
         retry_until_success("the host is relieved", async || {
-            check_relief(testbed, host, cause).await
+            check_offload(testbed, host, cause).await
         })
         .await?;
         let metric = format!("cellswarm_degraded{{cause=\"{cause}\"}}");
@@ -100,7 +100,7 @@ fn pausing_host_loses_its_cells() {
                 testbed.restore_nodes(&[host]).await?;
                 sleep(Duration::from_millis(600)).await;
             }
-            check_relief(testbed, host, "pauses").await
+            check_offload(testbed, host, "pauses").await
         })
         .await
     });

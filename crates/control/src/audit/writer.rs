@@ -112,8 +112,8 @@ impl AuditQueue {
         if state.uses_file {
             self.file_writer.notify_one();
         }
-        let has_room = state.byte_count < MAX_QUEUED_BYTES / 2;
-        let lost_count = if has_room { std::mem::take(&mut state.lost_count) } else { 0 };
+        let has_capacity = state.byte_count < MAX_QUEUED_BYTES / 2;
+        let lost_count = if has_capacity { std::mem::take(&mut state.lost_count) } else { 0 };
         drop(state);
         self.progress.send_replace(());
         lost_count

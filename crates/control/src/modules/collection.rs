@@ -84,7 +84,7 @@ fn get_module_hash(chunk: &CellName) -> &str {
 }
 
 /// Returns those of `chunks` that may be deleted if their stamps are unchanged.
-fn condemn_chunks<'a, T>(
+fn list_deletable_chunks<'a, T>(
     entries: &mut CatalogEntries,
     chunks: &'a [(CellName, T)],
 ) -> Vec<&'a (CellName, T)> {
@@ -178,7 +178,7 @@ impl Control {
         if chunks.is_empty() {
             return Ok(interval);
         }
-        let condemn = |entries: &mut CatalogEntries| Ok(condemn_chunks(entries, &chunks));
+        let condemn = |entries: &mut CatalogEntries| Ok(list_deletable_chunks(entries, &chunks));
         for (chunk, stamp) in
             self.update_catalog(Deadline::after(STEP_TIMEOUT), condemn).await?.value
         {
@@ -232,16 +232,16 @@ mod tests {
 
         let mut entries = CatalogEntries::default();
         entries.insert(&format_deployment_key(&deployment), &deployment);
-        assert!(condemn_chunks(&mut entries, &chunks).is_empty());
+        assert!(list_deletable_chunks(&mut entries, &chunks).is_empty());
         assert!(written.accepts_catalog(&entries) && retained.accepts_catalog(&entries));
 
         let mut removing = CatalogEntries::default();
         removing.insert(&format!("{PENDING_REMOVAL_PREFIX}kv"), &["ab"]);
-        assert!(condemn_chunks(&mut removing, &chunks).is_empty());
+        assert!(list_deletable_chunks(&mut removing, &chunks).is_empty());
 
         entries.remove(&format_deployment_key(&deployment));
         assert!(written.accepts_catalog(&entries) && !retained.accepts_catalog(&entries));
-        assert_eq!(condemn_chunks(&mut entries, &chunks).len(), 1);
+        assert_eq!(list_deletable_chunks(&mut entries, &chunks).len(), 1);
         assert!(!written.accepts_catalog(&entries));
     }
 }

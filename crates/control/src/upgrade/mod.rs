@@ -61,7 +61,7 @@ impl Control {
         let version = find_highest_version(&status.members).unwrap_or(status.cluster_version);
         // After the first phase has ended on all members, an absent one no longer matters.
         if status.cluster_version < version {
-            if let Some(obstacle) = find_obstacle(&status.members) {
+            if let Some(obstacle) = describe_blocking_members(&status.members) {
                 return Err(ErrorCode::Conflict.with_message(obstacle));
             }
             // The second phase needs the catalog, and the first one cannot be undone.
@@ -193,7 +193,7 @@ fn format_names(
 }
 
 /// Describes the members that prevent the first phase.
-fn find_obstacle(members: &[MemberRelease]) -> Option<String> {
+fn describe_blocking_members(members: &[MemberRelease]) -> Option<String> {
     let highest = find_highest_version(members)?;
     let outdated =
         format_names(members, |member| member.max_cluster_version.is_some_and(|max| max < highest));
@@ -221,7 +221,7 @@ fn build_status(
     let highest = find_highest_version(&members).unwrap_or(cluster_version);
     let lowest =
         members.iter().filter_map(|member| member.cluster_version).fold(cluster_version, u16::min);
-    let obstacle = find_obstacle(&members);
+    let obstacle = describe_blocking_members(&members);
     let (state, advice) = match obstacle {
         _ if lowest >= highest => (UpgradeState::Finalized, "No upgrade is pending.".into()),
         _ if required_version > lowest => (

@@ -33,7 +33,7 @@ impl Membership {
 
     /// True if fewer than half of the live members would be degraded with the local node. The peers
     /// that only this node has lost count as live, because its degradation may be the cause.
-    pub fn has_room_for_degradation(&self) -> bool {
+    pub fn has_capacity_for_degradation(&self) -> bool {
         let is_live =
             |member: &&Member| member.is_alive() || member.liveness == Liveness::Unconfirmed;
         2 * (self.count_degraded() + 1) < self.list_members().filter(is_live).count()

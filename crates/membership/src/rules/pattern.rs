@@ -12,22 +12,22 @@ const MAX_CAPTURE_COUNT: usize = 4;
 pub(super) type Captures<'a> = SmallVec<[&'a str; MAX_CAPTURE_COUNT]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-enum Token {
+enum Element {
     Literal(String),
     Capture(String),
     Wildcard,
 }
 
-fn parse_tokens(mut text: &str) -> Result<Vec<Token>, String> {
+fn parse_elements(mut text: &str) -> Result<Vec<Element>, String> {
     if !(1..=MAX_PATTERN_BYTES).contains(&text.len()) || text.contains(char::is_control) {
         return Err(format!(
             "it must be 1 to {MAX_PATTERN_BYTES} bytes without control characters"
         ));
     }
-    let mut tokens = Vec::new();
+    let mut elements = Vec::new();
     while !text.is_empty() {
-        let (token, rest) = if let Some(rest) = text.strip_prefix('*') {
-            (Token::Wildcard, rest.trim_start_matches('*'))
+        let (element, rest) = if let Some(rest) = text.strip_prefix('*') {
+            (Element::Wildcard, rest.trim_start_matches('*'))
         } else if let Some(rest) = text.strip_prefix('{') {
             let (name, rest) = rest.split_once('}').ok_or("a '{' has no '}'")?;
             if name.is_empty()
@@ -35,28 +35,28 @@ fn parse_tokens(mut text: &str) -> Result<Vec<Token>, String> {
             {
                 return Err("a capture's name must be ASCII letters, digits or '_'".into());
             }
-            (Token::Capture(name.into()), rest)
+            (Element::Capture(name.into()), rest)
         } else if text.starts_with('}') {
             return Err("a '}' has no '{'".into());
         } else {
             let (literal, rest) = text.split_at(text.find(['*', '{', '}']).unwrap_or(text.len()));
-            (Token::Literal(literal.into()), rest)
+            (Element::Literal(literal.into()), rest)
         };
-        tokens.push(token);
+        elements.push(element);
         text = rest;
     }
-    Ok(tokens)
+    Ok(elements)
 }
 
 /// `TYPE/NAME`. A `*` matches any text, and as little as possible. A `{capture}` matches at least one
 /// character, and ends at the next literal character of the pattern.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Pattern(Vec<Token>);
+pub(super) struct Pattern(Vec<Element>);
 
 impl Pattern {
     pub fn parse(text: &str) -> Result<Self, String> {
-        let pattern = Self(parse_tokens(text)?);
-        let is_variable = |token: &Token| !matches!(token, Token::Literal(_));
+        let pattern = Self(parse_elements(text)?);
+        let is_variable = |element: &Element| !matches!(element, Element::Literal(_));
         if pattern.0.windows(2).any(|pair| pair.iter().all(is_variable)) {
             return Err(
                 "a literal character must separate a capture from '*' and from other captures"
@@ -71,8 +71,8 @@ impl Pattern {
                 "it can have at most {MAX_CAPTURE_COUNT} captures, with different names"
             ));
         }
-        let example = String::from_iter(pattern.0.iter().map(|token| match token {
-            Token::Literal(literal) => literal,
+        let example = String::from_iter(pattern.0.iter().map(|element| match element {
+            Element::Literal(literal) => literal,
             _ => "x",
         }));
         match example.parse::<cellswarm_types::CellName>() {
@@ -82,16 +82,16 @@ impl Pattern {
     }
 
     fn list_capture_names(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter_map(|token| match token {
-            Token::Capture(name) => Some(name.as_str()),
+        self.0.iter().filter_map(|element| match element {
+            Element::Capture(name) => Some(name.as_str()),
             _ => None,
         })
     }
 
-    /// `name` is a whole cell name. It and the pattern have one '/' each, so no token spans it.
+    /// `name` is a whole cell name. It and the pattern have one '/' each, so no element spans it.
     pub fn match_name<'a>(&self, name: &'a str) -> Option<Captures<'a>> {
         let (mut captures, mut text) = (Captures::new(), name);
-        let mut segments = self.0.split(|token| *token == Token::Wildcard).peekable();
+        let mut segments = self.0.split(|element| *element == Element::Wildcard).peekable();
         text = match_segment(segments.next()?, text, &mut captures)?;
         // The leftmost match of a segment leaves the most text for the next ones.
         while let Some(segment) = segments.next() {
@@ -112,7 +112,7 @@ impl Pattern {
     /// Returns a shortest name that matches both patterns.
     pub fn find_common_name(&self, other: &Self) -> Option<String> {
         // The search takes quadratic time, and most rules of one swarm differ at their start.
-        if let (Token::Literal(left), Token::Literal(right)) = (&self.0[0], &other.0[0])
+        if let (Element::Literal(left), Element::Literal(right)) = (&self.0[0], &other.0[0])
             && !(left.starts_with(right) || right.starts_with(left))
         {
             return None;
@@ -153,14 +153,14 @@ impl Pattern {
     /// Returns the pattern as a nondeterministic automaton.
     fn list_steps(&self) -> Vec<Step> {
         let mut steps = Vec::new();
-        for (index, token) in self.0.iter().enumerate() {
+        for (index, element) in self.0.iter().enumerate() {
             let create_step =
                 |character, is_exact, is_repeated| Step { character, is_exact, is_repeated };
-            match token {
-                Token::Literal(literal) => steps
+            match element {
+                Element::Literal(literal) => steps
                     .extend(literal.chars().map(|character| create_step(character, true, false))),
-                Token::Wildcard => steps.push(create_step('/', false, true)),
-                Token::Capture(_) => {
+                Element::Wildcard => steps.push(create_step('/', false, true)),
+                Element::Capture(_) => {
                     let terminator = get_terminator(&self.0, index).unwrap_or('/');
                     steps.extend(
                         [false, true]
@@ -173,27 +173,27 @@ impl Pattern {
     }
 
     pub fn may_match_type(&self, type_name: &str) -> bool {
-        let cells = Self(vec![Token::Literal(format!("{type_name}/")), Token::Wildcard]);
+        let cells = Self(vec![Element::Literal(format!("{type_name}/")), Element::Wildcard]);
         self.find_common_name(&cells).is_some()
     }
 }
 
-/// Returns the character at which the capture `tokens[index]` ends.
-fn get_terminator(tokens: &[Token], index: usize) -> Option<char> {
-    match tokens.get(index + 1)? {
-        Token::Literal(literal) => literal.chars().next(),
+/// Returns the character at which the capture `elements[index]` ends.
+fn get_terminator(elements: &[Element], index: usize) -> Option<char> {
+    match elements.get(index + 1)? {
+        Element::Literal(literal) => literal.chars().next(),
         _ => None,
     }
 }
 
 /// Matches literals and captures at the start of `text`, and returns the rest.
 fn match_segment<'a>(
-    segment: &[Token],
+    segment: &[Element],
     mut text: &'a str,
     captures: &mut Captures<'a>,
 ) -> Option<&'a str> {
-    for (index, token) in segment.iter().enumerate() {
-        text = if let Token::Literal(literal) = token {
+    for (index, element) in segment.iter().enumerate() {
+        text = if let Element::Literal(literal) = element {
             text.strip_prefix(literal.as_str())?
         } else {
             let length =
@@ -240,15 +240,15 @@ pub(super) struct Template(Vec<Part>);
 
 impl Template {
     pub fn parse(text: &str, pattern: &Pattern) -> Result<Self, String> {
-        let parts = parse_tokens(text)?.into_iter().map(|token| match token {
-            Token::Literal(literal) => Ok(Part::Literal(literal)),
-            Token::Capture(name) => {
+        let parts = parse_elements(text)?.into_iter().map(|element| match element {
+            Element::Literal(literal) => Ok(Part::Literal(literal)),
+            Element::Capture(name) => {
                 let index = pattern.list_capture_names().position(|other| other == name);
                 index
                     .map(Part::Capture)
                     .ok_or(format!("the cell pattern has no capture {{{name}}}"))
             }
-            Token::Wildcard => {
+            Element::Wildcard => {
                 Err("it cannot contain '*'; use a capture of the cell pattern".into())
             }
         });
@@ -274,8 +274,11 @@ impl Template {
         text: &str,
         normalize: fn(&str) -> String,
     ) -> bool {
-        let captures =
-            pattern.0.iter().enumerate().filter(|(_, token)| matches!(token, Token::Capture(_)));
+        let captures = pattern
+            .0
+            .iter()
+            .enumerate()
+            .filter(|(_, element)| matches!(element, Element::Capture(_)));
         let terminators =
             Vec::from_iter(captures.map(|(index, _)| get_terminator(&pattern.0, index)));
         let mut offsets = BTreeSet::from([0]);

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::receipts::Receipt;
 use super::{MAX_BLOCKING_TIME, PendingPublish, Progress, PublishQueue, RouteState};
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::wire::is_failure_code;
 
 /// From this age on, a publish does not delay the PUBACKs for other cells. Few publishes take longer,
@@ -27,12 +27,12 @@ const MAX_ORDERING_TIME: Duration = Duration::from_millis(150);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl PublishQueue {
-    pub(super) fn send_acknowledgements(&mut self, link: &mut Link) {
-        while !self.pending.is_empty() && self.settle_publish(link, 0) {
-            self.finish_publish(link, 0);
+    pub(super) fn send_acknowledgements(&mut self, connection: &mut ConnectionContext) {
+        while !self.pending.is_empty() && self.settle_publish(connection, 0) {
+            self.finish_publish(connection, 0);
         }
         match self.pending.front() {
-            Some(oldest) => self.pass_slow_publishes(link, oldest.arrival_time),
+            Some(oldest) => self.pass_slow_publishes(connection, oldest.arrival_time),
             None => {
                 self.pending.shrink_to(4);
                 self.next_stall_time = None;
@@ -42,43 +42,47 @@ impl PublishQueue {
     }
 
     /// Otherwise a second answer could acknowledge a new publish that reuses the packet ID of `resend`.
-    pub(super) fn repeat_ignored_acknowledgement(&self, link: &mut Link, resend: &Publish) {
+    pub(super) fn repeat_ignored_acknowledgement(
+        &self,
+        connection: &mut ConnectionContext,
+        resend: &Publish,
+    ) {
         if let (true, QoS::AtLeastOnce, Some(packet_id)) =
             (self.resends.requires_order(), resend.qos, resend.packet_id)
             && self.pending.iter().all(|pending| pending.publish.packet_id != resend.packet_id)
         {
             let ack = PublishAck { packet_id, ..Default::default() };
-            link.packets.queue_packet(Packet::PublishAck(ack));
+            connection.packets.queue_packet(Packet::PublishAck(ack));
         }
     }
 
     /// Acknowledges what may pass the oldest publish, which arrived at `oldest_time`.
-    fn pass_slow_publishes(&mut self, link: &mut Link, oldest_time: Instant) {
+    fn pass_slow_publishes(&mut self, connection: &mut ConnectionContext, oldest_time: Instant) {
         if self.pending.iter().skip(1).all(|pending| pending.open_call_count > 0) {
             return;
-        } else if link.now < oldest_time + MAX_ORDERING_TIME {
-            return link.request_wake(oldest_time + MAX_ORDERING_TIME);
+        } else if connection.now < oldest_time + MAX_ORDERING_TIME {
+            return connection.request_wake(oldest_time + MAX_ORDERING_TIME);
         }
-        let is_oldest_stalled = link.now >= oldest_time + MAX_BLOCKING_TIME;
+        let is_oldest_stalled = connection.now >= oldest_time + MAX_BLOCKING_TIME;
         if !is_oldest_stalled {
-            link.request_wake(oldest_time + MAX_BLOCKING_TIME);
+            connection.request_wake(oldest_time + MAX_BLOCKING_TIME);
         }
         let (mut index, mut blocked_cells, mut is_out_of_order) = (0, BTreeSet::new(), false);
         while let Some(pending) = self.pending.get(index) {
             let (qos, cells) = (pending.publish.qos, &pending.progress.called_cells);
             let needs_acknowledgement = qos != QoS::AtMostOnce;
-            let is_stalled = is_oldest_stalled && link.now >= pending.stall_time;
+            let is_stalled = is_oldest_stalled && connection.now >= pending.stall_time;
             // Other publishes may gain cells.
             let has_known_cells = matches!(pending.route_state, RouteState::Accepted);
             let is_reordering = needs_acknowledgement && is_out_of_order;
             let may_pass = !(is_reordering && self.resends.requires_order())
                 && (is_oldest_stalled || qos != QoS::ExactlyOnce)
                 && !cells.iter().any(|cell| blocked_cells.contains(cell));
-            if may_pass && self.settle_publish(link, index) {
+            if may_pass && self.settle_publish(connection, index) {
                 if is_reordering {
-                    self.resends.record_reordering(&self.pending[index].publish, link.now);
+                    self.resends.record_reordering(&self.pending[index].publish, connection.now);
                 }
-                self.finish_publish(link, index);
+                self.finish_publish(connection, index);
                 continue;
             } else if !is_oldest_stalled && !has_known_cells {
                 return;
@@ -90,7 +94,7 @@ impl PublishQueue {
         }
     }
 
-    fn finish_publish(&mut self, link: &mut Link, index: usize) {
+    fn finish_publish(&mut self, connection: &mut ConnectionContext, index: usize) {
         let pending = self.remove_publish(index);
         if index > 0 || self.call_order.is_some() {
             let order = self.call_order.get_or_insert_default();
@@ -98,11 +102,11 @@ impl PublishQueue {
                 order.record_call(cell, pending.progress.arrival_index);
             }
         }
-        self.acknowledge_publish(link, pending);
+        self.acknowledge_publish(connection, pending);
     }
 
     /// Takes the steps that precede an acknowledgement. Returns true if it may be sent.
-    fn settle_publish(&mut self, link: &mut Link, index: usize) -> bool {
+    fn settle_publish(&mut self, connection: &mut ConnectionContext, index: usize) -> bool {
         let pending = &mut self.pending[index];
         if pending.open_call_count > 0 || pending.needs_receipt {
             return false;
@@ -112,28 +116,32 @@ impl PublishQueue {
             RouteState::Outdated => return false,
             RouteState::Unconfirmed(_) if !is_confirmed => return false,
             RouteState::Suspect(deadline) if !is_confirmed => {
-                let deadline = *deadline.get_or_insert(link.now + CONFIRMATION_TIMEOUT);
-                if link.now < deadline {
-                    link.request_wake(deadline);
+                let deadline = *deadline.get_or_insert(connection.now + CONFIRMATION_TIMEOUT);
+                if connection.now < deadline {
+                    connection.request_wake(deadline);
                     return false;
                 }
             }
             _ => {}
         }
-        pending.accept_routes(&link.session);
+        pending.accept_routes(&connection.session);
         if pending.failure_revision.is_none()
             && let Some((reason, packet_id)) =
-                pending.get_final_failure(link).zip(pending.publish.packet_id)
+                pending.get_final_failure(connection).zip(pending.publish.packet_id)
         {
-            let time = link.session.server.get_swarm_time();
+            let time = connection.session.server.get_swarm_time();
             let receipt = Receipt::new(&pending.publish, pending.sequences.start, time);
-            pending.failure_revision =
-                Some(self.receipts.store_failure(&mut link.record, packet_id, receipt, reason));
+            pending.failure_revision = Some(self.receipts.store_failure(
+                &mut connection.record,
+                packet_id,
+                receipt,
+                reason,
+            ));
         }
-        pending.failure_revision.is_none_or(|revision| link.record.is_committed(revision))
+        pending.failure_revision.is_none_or(|revision| connection.record.is_committed(revision))
     }
 
-    fn acknowledge_publish(&mut self, link: &mut Link, pending: PendingPublish) {
+    fn acknowledge_publish(&mut self, connection: &mut ConnectionContext, pending: PendingPublish) {
         let Some(packet_id) = pending.publish.packet_id else { return };
         let Progress { drop_reason, has_committed_call, resend_count, .. } = pending.progress;
         let reason =
@@ -144,8 +152,8 @@ impl PublishQueue {
         });
         let ack = PublishAck { packet_id, reason_code, reason_string, properties: Vec::new() };
         if pending.publish.qos == QoS::AtLeastOnce {
-            self.resends.record_acknowledgement(&pending.publish, link.now);
-            link.packets.queue_packet(Packet::PublishAck(ack));
+            self.resends.record_acknowledgement(&pending.publish, connection.now);
+            connection.packets.queue_packet(Packet::PublishAck(ack));
             return;
         }
         let is_failure = pending.failure_revision.is_some();
@@ -153,7 +161,7 @@ impl PublishQueue {
         // A failure frees the packet ID, so a second one could refuse a new publish.
         let copy_count = if is_failure { 1 } else { usize::from(resend_count) + 1 };
         for ack in std::iter::repeat_n(ack, copy_count) {
-            link.packets.queue_packet(Packet::PublishReceived(ack));
+            connection.packets.queue_packet(Packet::PublishReceived(ack));
         }
     }
 }

@@ -6,7 +6,7 @@ use cellswarm_types::{Cause, Expiry, Request};
 use rmqtt_codec::types::Publish;
 use tokio::time::Instant;
 
-use super::Link;
+use super::ConnectionContext;
 
 #[derive(Default)]
 pub struct Arrival {
@@ -16,17 +16,20 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    pub fn new(link: &Link, publish: &Publish) -> Self {
+    pub fn new(connection: &ConnectionContext, publish: &Publish) -> Self {
         let create_expiry = |interval_seconds: u32| {
-            let now = link.session.server.control.node().read_clock().get_instant();
+            let now = connection.session.server.control.node().read_clock().get_instant();
             Box::new(Expiry {
-                start: now.subtract_ms(link.packets.get_max_packet_age().as_millis() as u64),
+                start: now.subtract_ms(connection.packets.get_max_packet_age().as_millis() as u64),
                 lifetime_ms: u64::from(interval_seconds) * 1000,
             })
         };
         let properties = publish.properties.as_ref();
         let interval = properties.and_then(|properties| properties.message_expiry_interval);
-        Self { time: Some(link.now), expiry: interval.map(|seconds| create_expiry(seconds.get())) }
+        Self {
+            time: Some(connection.now),
+            expiry: interval.map(|seconds| create_expiry(seconds.get())),
+        }
     }
 
     /// `request` has just been built, which may be long after the arrival.

@@ -37,7 +37,7 @@ use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{CellId, ErrorCode};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-pub use read_ahead::Intake;
+pub use read_ahead::PacketHandling;
 use read_ahead::{ReadAhead, ReceivedPublish};
 use receipts::{Receipt, Receipts};
 use resends::ResendFilter;
@@ -53,7 +53,7 @@ use tokio::time::Instant;
 use window::{MIN_WINDOW_BYTES, PublishWindow};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
 use crate::pattern::is_valid_topic;
@@ -178,11 +178,11 @@ impl PendingPublish {
     }
 
     /// Returns the reason, if its PUBREC ends the exchange.
-    fn get_final_failure(&self, link: &Link) -> Option<&DropReason> {
+    fn get_final_failure(&self, connection: &ConnectionContext) -> Option<&DropReason> {
         self.progress.drop_reason.as_deref().filter(|reason| {
             self.publish.qos == QoS::ExactlyOnce
                 && is_failure_code(reason.code)
-                && link.packets.is_version_5()
+                && connection.packets.is_version_5()
         })
     }
 }
@@ -281,24 +281,25 @@ impl PublishQueue {
         self.unused_sequences.end - self.unused_sequences.start < MAX_ROUTE_COUNT as u64
     }
 
-    /// Decides on the packet of `header`, and reserves its memory. See [`ReadAhead::select_intake`].
-    pub fn select_intake(
+    /// Decides on the packet of `header`, and reserves its memory. See [`ReadAhead::select_handling`].
+    pub fn select_handling(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         header: FixedHeader,
         discard_timeout: Option<Duration>,
-    ) -> Intake {
+    ) -> PacketHandling {
         let is_blocked = header.is_publish()
             && (self.is_full() || !self.read_ahead.is_empty() || self.read_ahead.has_discarded());
         if !is_blocked && self.reserve_memory(header) {
-            return Intake::Start;
+            return PacketHandling::Start;
         }
-        self.resends.record_delay(link.now);
+        self.resends.record_delay(connection.now);
         // Nothing wakes the connection when a memory budget has room again.
-        link.request_wake(link.now + compute_retry_delay(if is_blocked { 3 } else { 1 }));
+        connection
+            .request_wake(connection.now + compute_retry_delay(if is_blocked { 3 } else { 1 }));
         match header.is_publish() {
-            true => self.read_ahead.select_intake(header, link.now, discard_timeout),
-            false => Intake::Wait,
+            true => self.read_ahead.select_handling(header, connection.now, discard_timeout),
+            false => PacketHandling::Wait,
         }
     }
 
@@ -320,29 +321,32 @@ impl PublishQueue {
         }
     }
 
-    /// `intake` is from [`Self::select_intake`]. [`Self::poll_progress`] must follow.
+    /// `handling` is from [`Self::select_handling`]. [`Self::poll_progress`] must follow.
     pub fn push_publish(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         publish: Box<Publish>,
         header: FixedHeader,
-        intake: Intake,
+        handling: PacketHandling,
     ) -> Result<(), CloseReason> {
         validate_publish(&publish)?;
-        if link.packets.is_version_5() && publish.qos != QoS::AtMostOnce && !publish.dup {
+        if connection.packets.is_version_5() && publish.qos != QoS::AtMostOnce && !publish.dup {
             self.check_receive_maximum()?;
         }
-        let received = ReceivedPublish { arrival: Arrival::new(link, &publish), publish, header };
-        match intake {
-            Intake::Start => {
+        let received =
+            ReceivedPublish { arrival: Arrival::new(connection, &publish), publish, header };
+        match handling {
+            PacketHandling::Start => {
                 self.read_ahead.record_start();
-                self.start_publish(link, received)?
+                self.start_publish(connection, received)?
             }
-            Intake::Hold => self.read_ahead.push_publish(received),
-            Intake::Discard | Intake::Wait => link.session.record_dropped_publish(
-                &received.publish.topic,
-                &DropReason::new("connection_closed", create_discard_reason().message),
-            ),
+            PacketHandling::Hold => self.read_ahead.push_publish(received),
+            PacketHandling::Discard | PacketHandling::Wait => {
+                connection.session.record_dropped_publish(
+                    &received.publish.topic,
+                    &DropReason::new("connection_closed", create_discard_reason().message),
+                )
+            }
         }
         Ok(())
     }
@@ -367,15 +371,15 @@ impl PublishQueue {
     /// The queue must not be full.
     fn start_publish(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         ReceivedPublish { publish, header, arrival }: ReceivedPublish,
     ) -> Result<(), CloseReason> {
         self.arrival_count += 1;
         let mut progress =
             Progress { arrival_index: self.arrival_count, arrival, ..Progress::default() };
-        self.resends.record_publish(&publish, link.now);
+        self.resends.record_publish(&publish, connection.now);
         if self.is_answered_resend(&publish) {
-            self.repeat_ignored_acknowledgement(link, &publish);
+            self.repeat_ignored_acknowledgement(connection, &publish);
         } else if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id)
             && !self.receipts.insert_packet_id(packet_id)?
         {
@@ -388,7 +392,7 @@ impl PublishQueue {
                     progress.resend_count = progress.resend_count.saturating_add(1)
                 }
                 None => {
-                    _ = link.packets.queue_packet(Packet::PublishReceived(PublishAck {
+                    _ = connection.packets.queue_packet(Packet::PublishReceived(PublishAck {
                         packet_id,
                         ..Default::default()
                     }))
@@ -399,35 +403,40 @@ impl PublishQueue {
                 "the packet is {} bytes, above the limit of {MAX_PACKET_BYTES}",
                 header.packet_bytes
             ));
-            let routes = link.session.server.get_routes();
+            let routes = connection.session.server.get_routes();
             let reason = match routes.match_topic(&publish.topic).next() {
                 Some(_) => error.into(),
                 None => DropReason::new("unrouted", "no route matches the topic"),
             };
-            self.add_calls(link, (publish, progress, routes, [Err(reason)].into()), true);
+            self.add_calls(connection, (publish, progress, routes, [Err(reason)].into()), true);
         } else {
             if publish.qos == QoS::ExactlyOnce
                 && (publish.dup || self.is_session_present)
                 && let Some(receipt) = self.receipts.find_receipt(&publish)
             {
-                let routes = link.session.server.get_routes();
+                let routes = connection.session.server.get_routes();
                 progress.pinned_routes =
                     receipt.routes.build_replacement(&routes, &publish.topic).map(Arc::new);
             }
-            let Session { server, credential, .. } = &*link.session;
+            let Session { server, credential, .. } = &*connection.session;
             if progress.pinned_routes.is_none()
                 && let Some((routes, calls)) = try_resolve_publish(server, credential, &publish)
             {
-                self.add_calls(link, (publish, progress, routes, calls), false);
+                self.add_calls(connection, (publish, progress, routes, calls), false);
             } else {
-                self.start_resolution(link, publish, progress);
+                self.start_resolution(connection, publish, progress);
             }
         }
         Ok(())
     }
 
-    fn start_resolution(&mut self, link: &Link, publish: Box<Publish>, progress: Progress) {
-        let session = Arc::clone(&link.session);
+    fn start_resolution(
+        &mut self,
+        connection: &ConnectionContext,
+        publish: Box<Publish>,
+        progress: Progress,
+    ) {
+        let session = Arc::clone(&connection.session);
         self.resolution = Some(Box::pin(async move {
             let Session { server, credential, .. } = &*session;
             let Progress { pinned_routes, called_routes, .. } = &progress;
@@ -460,7 +469,7 @@ impl PublishQueue {
 
     pub fn handle_release(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         packet_id: NonZeroU16,
     ) -> Result<(), CloseReason> {
         if self.pending.iter().any(|pending| pending.publish.packet_id == Some(packet_id)) {
@@ -468,17 +477,17 @@ impl PublishQueue {
                 "PUBREL {packet_id} precedes its PUBREC"
             )));
         }
-        self.receipts.handle_release(&mut link.record, packet_id)
+        self.receipts.handle_release(&mut connection.record, packet_id)
     }
 
     /// Queues the calls of the newest publish, if they are known now.
-    pub fn poll_resolution(&mut self, context: &mut Context, link: &mut Link) {
+    pub fn poll_resolution(&mut self, context: &mut Context, connection: &mut ConnectionContext) {
         if let Some(Poll::Ready(resolution)) =
             self.resolution.as_mut().map(|resolution| resolution.poll_unpin(context))
         {
             (self.resolution, self.incoming_bytes) = (None, 0);
             let is_final = is_empty_retained(&resolution.0);
-            self.add_calls(link, resolution, is_final);
+            self.add_calls(connection, resolution, is_final);
         }
     }
 
@@ -486,45 +495,47 @@ impl PublishQueue {
     pub fn poll_progress(
         &mut self,
         context: &mut Context,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
     ) -> Result<(), CloseReason> {
-        self.window.advance_time(link.now);
-        self.poll_resolution(context, link);
-        self.start_waiting_publishes(context, link)?;
-        self.route_check.poll_read(context, &link.session.server, link.now);
-        if link.record.is_persistent() && link.record.is_loaded() {
-            self.store_receipts(link);
+        self.window.advance_time(connection.now);
+        self.poll_resolution(context, connection);
+        self.start_waiting_publishes(context, connection)?;
+        self.route_check.poll_read(context, &connection.session.server, connection.now);
+        if connection.record.is_persistent() && connection.record.is_loaded() {
+            self.store_receipts(connection);
         }
-        self.refuse_remote_publishes(link);
+        self.refuse_remote_publishes(connection);
         // The last poll for results must follow the last submission, to register the waker.
         loop {
-            self.mark_outdated_publishes(&link.session);
-            if let Some(time) = self.calls.submit_calls(&link.session, &link.record, link.now) {
-                link.request_wake(time);
+            self.mark_outdated_publishes(&connection.session);
+            if let Some(time) =
+                self.calls.submit_calls(&connection.session, &connection.record, connection.now)
+            {
+                connection.request_wake(time);
             }
-            if !self.poll_results(context, link)? {
+            if !self.poll_results(context, connection)? {
                 break;
             }
         }
-        if self.next_stall_time.take_if(|time| *time <= link.now).is_some() {
-            self.mark_stalled_publishes(link);
-            self.route_check.poll_read(context, &link.session.server, link.now);
+        if self.next_stall_time.take_if(|time| *time <= connection.now).is_some() {
+            self.mark_stalled_publishes(connection);
+            self.route_check.poll_read(context, &connection.session.server, connection.now);
         }
-        self.mark_outdated_publishes(&link.session);
-        self.check_unconfirmed_publishes(link)?;
-        self.send_acknowledgements(link);
+        self.mark_outdated_publishes(&connection.session);
+        self.check_unconfirmed_publishes(connection)?;
+        self.send_acknowledgements(connection);
         if self.find_next_outdated_index().is_some() {
             context.waker().wake_by_ref();
         } else if !self.read_ahead.is_empty() && !self.is_full() {
-            link.request_wake(link.now + compute_retry_delay(0));
+            connection.request_wake(connection.now + compute_retry_delay(0));
         }
-        if self.stalled_count > 0 && link.packets.is_version_5() {
-            link.request_wake(self.refusal_time.max(link.now));
+        if self.stalled_count > 0 && connection.packets.is_version_5() {
+            connection.request_wake(self.refusal_time.max(connection.now));
         }
-        if let Some(time) = self.next_stall_time.filter(|&time| time > link.now) {
-            link.request_wake(time);
+        if let Some(time) = self.next_stall_time.filter(|&time| time > connection.now) {
+            connection.request_wake(time);
         }
-        self.receipts.send_completions(&link.record, &mut link.packets);
+        self.receipts.send_completions(&connection.record, &mut connection.packets);
         self.reservation.try_resize(self.active_bytes + self.incoming_bytes);
         if self.is_exhausted() && self.is_empty() {
             let message = "the connection has used all of its sequence numbers; reconnect";
@@ -535,9 +546,9 @@ impl PublishQueue {
 
     /// Fails once the client should reconnect, in order to resend the discarded publishes.
     pub fn check_discarded_publishes(&self) -> Result<(), CloseReason> {
-        let has_room = || self.read_ahead.is_empty() && !self.is_full();
+        let has_capacity = || self.read_ahead.is_empty() && !self.is_full();
         match self.read_ahead.has_discarded()
-            && (self.is_empty() || (has_room() && self.has_unavailable_cell()))
+            && (self.is_empty() || (has_capacity() && self.has_unavailable_cell()))
         {
             true => Err(create_discard_reason()),
             false => Ok(()),
@@ -548,24 +559,24 @@ impl PublishQueue {
     fn start_waiting_publishes(
         &mut self,
         context: &mut Context,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
     ) -> Result<(), CloseReason> {
-        self.mark_outdated_publishes(&link.session);
+        self.mark_outdated_publishes(&connection.session);
         while let Some(index) = self.find_next_outdated_index() {
             self.outdated_count -= 1;
             let PendingPublish { publish, progress, .. } = self.remove_publish(index);
             self.call_order.get_or_insert_default();
-            self.withdraw_later_publishes(&link.session, progress.arrival_index);
-            self.start_resolution(link, publish, progress);
-            self.poll_resolution(context, link);
+            self.withdraw_later_publishes(&connection.session, progress.arrival_index);
+            self.start_resolution(connection, publish, progress);
+            self.poll_resolution(context, connection);
         }
         while !self.is_full()
             && let Some(received) = self.read_ahead.pop_publish(|publish| {
                 self.reservation.try_resize(self.active_bytes + count_publish_bytes(publish))
             })
         {
-            self.start_publish(link, received)?;
-            self.poll_resolution(context, link);
+            self.start_publish(connection, received)?;
+            self.poll_resolution(context, connection);
         }
         Ok(())
     }
@@ -644,27 +655,30 @@ impl PublishQueue {
     }
 
     /// Treats a catalog that does not answer like a cell that does not.
-    fn check_unconfirmed_publishes(&mut self, link: &mut Link) -> Result<(), CloseReason> {
+    fn check_unconfirmed_publishes(
+        &mut self,
+        connection: &mut ConnectionContext,
+    ) -> Result<(), CloseReason> {
         let Some(start_time) = self.route_check.get_read_start_time() else { return Ok(()) };
-        if link.now < start_time + CALL_TIMEOUT {
-            link.request_wake(start_time + CALL_TIMEOUT);
+        if connection.now < start_time + CALL_TIMEOUT {
+            connection.request_wake(start_time + CALL_TIMEOUT);
             return Ok(());
         }
         let mut is_any_waiting = false;
         // A zone that is cut off follows the routes that it knows, so that its other publishes have room.
-        let is_zone_cut_off = link.session.server.control.node().is_zone_cut_off();
+        let is_zone_cut_off = connection.session.server.control.node().is_zone_cut_off();
         for pending in &mut self.pending {
             let is_unconfirmed = matches!(pending.route_state, RouteState::Unconfirmed(_));
             if pending.is_expendable() || (is_zone_cut_off && is_unconfirmed) {
-                pending.accept_routes(&link.session);
+                pending.accept_routes(&connection.session);
             }
             is_any_waiting |= matches!(pending.route_state, RouteState::Unconfirmed(_));
         }
         if is_any_waiting {
-            if link.session.server.is_isolated() {
+            if connection.session.server.is_isolated() {
                 return Err(CloseReason::new_isolation());
             }
-            link.request_wake(link.now + MAX_BLOCKING_TIME);
+            connection.request_wake(connection.now + MAX_BLOCKING_TIME);
         }
         Ok(())
     }
@@ -689,16 +703,21 @@ impl PublishQueue {
     }
 
     /// `is_final` is true if no catalog would give the publish a call.
-    fn add_calls(&mut self, link: &Link, resolution: Resolution, is_final: bool) {
+    fn add_calls(
+        &mut self,
+        connection: &ConnectionContext,
+        resolution: Resolution,
+        is_final: bool,
+    ) {
         let (publish, mut progress, routes, mut calls) = resolution;
-        let needs_receipt = publish.qos == QoS::ExactlyOnce && link.record.is_persistent();
+        let needs_receipt = publish.qos == QoS::ExactlyOnce && connection.record.is_persistent();
         let state = if needs_receipt {
             CallState::AwaitingReceipt
         } else {
             CallState::Ready(Default::default())
         };
         let (is_qos_0, issue_time) =
-            (publish.qos == QoS::AtMostOnce, link.session.server.get_swarm_time());
+            (publish.qos == QoS::AtMostOnce, connection.session.server.get_swarm_time());
         let sequences =
             self.unused_sequences.start..self.unused_sequences.start + calls.len() as u64;
         self.unused_sequences.start = sequences.end;
@@ -727,19 +746,19 @@ impl PublishQueue {
             route_state = RouteState::Unconfirmed(reasons.cloned().collect());
             calls.retain(|result| result.is_ok());
             start_time = self.route_check.get_read_start_time();
-            self.route_check.request_confirmation(link.now);
+            self.route_check.request_confirmation(connection.now);
         }
         let mut pending = PendingPublish {
-            stall_time: start_time.unwrap_or(link.now) + MAX_BLOCKING_TIME,
+            stall_time: start_time.unwrap_or(connection.now) + MAX_BLOCKING_TIME,
             is_stalled: false,
             byte_count,
             publish,
-            arrival_time: link.now,
+            arrival_time: connection.now,
             sequences: sequences.clone(),
             open_call_count: 0,
             progress,
             routes,
-            may_have_stale_routes: link.session.server.may_have_stale_catalog(),
+            may_have_stale_routes: connection.session.server.may_have_stale_catalog(),
             route_state,
             needs_receipt,
             has_earlier_calls: had_calls,
@@ -747,10 +766,10 @@ impl PublishQueue {
         };
         for (call, sequence) in calls.into_iter().zip(sequences) {
             match call.and_then(|call| {
-                self.calls.push_call(sequence, call, issue_time, link.now, is_qos_0, state)
+                self.calls.push_call(sequence, call, issue_time, connection.now, is_qos_0, state)
             }) {
                 Ok(()) => pending.open_call_count += 1,
-                Err(reason) => pending.record_drop(&link.session, reason),
+                Err(reason) => pending.record_drop(&connection.session, reason),
             }
         }
         self.active_bytes += pending.byte_count;
@@ -759,13 +778,18 @@ impl PublishQueue {
     }
 
     /// Returns true if any call had a result.
-    fn poll_results(&mut self, context: &mut Context, link: &Link) -> Result<bool, CloseReason> {
+    fn poll_results(
+        &mut self,
+        context: &mut Context,
+        connection: &ConnectionContext,
+    ) -> Result<bool, CloseReason> {
         let mut has_result = false;
-        while let Poll::Ready(outcomes) = self.calls.poll_outcomes(context, &link.session, link.now)
+        while let Poll::Ready(outcomes) =
+            self.calls.poll_outcomes(context, &connection.session, connection.now)
         {
             has_result = true;
             for (sequence, outcome) in outcomes? {
-                self.handle_outcome(&link.session, sequence, outcome);
+                self.handle_outcome(&connection.session, sequence, outcome);
             }
         }
         Ok(has_result)
@@ -787,7 +811,7 @@ impl PublishQueue {
         }
     }
 
-    fn store_receipts(&mut self, link: &mut Link) {
+    fn store_receipts(&mut self, connection: &mut ConnectionContext) {
         for pending in self.pending.iter_mut().filter(|pending| pending.needs_receipt) {
             pending.needs_receipt = false;
             let PendingPublish { publish, sequences, progress, routes, has_earlier_calls, .. } =
@@ -810,7 +834,11 @@ impl PublishQueue {
                 publish.dup || self.is_session_present || progress.receipt_revision.is_some();
             let mut receipt = match self.receipts.find_receipt(publish) {
                 Some(stored) if may_be_resent => stored.clone(),
-                _ => Receipt::new(publish, sequences.start, link.session.server.get_swarm_time()),
+                _ => Receipt::new(
+                    publish,
+                    sequences.start,
+                    connection.session.server.get_swarm_time(),
+                ),
             };
             if *has_earlier_calls {
                 // It only gains routes.
@@ -831,18 +859,18 @@ impl PublishQueue {
                 receipt.routes.pin_routes(routes, &publish.topic, &progress.called_routes);
             }
             let revision =
-                self.receipts.store_receipt(&mut link.record, packet_id, receipt.clone());
+                self.receipts.store_receipt(&mut connection.record, packet_id, receipt.clone());
             let revision = revision.max(progress.receipt_revision.unwrap_or_default());
             progress.receipt_revision = Some(revision);
             let calls = self.calls.release_calls(sequences, revision, |route_hash| {
-                self.receipts.build_message_id(&receipt, link.session.client_key, route_hash)
+                self.receipts.build_message_id(&receipt, connection.session.client_key, route_hash)
             });
             for sequence in receipt.legacy_calls.list_substitutes(&calls) {
                 self.calls.remove_calls(&(sequence..sequence + 1));
                 pending.open_call_count -= 1;
                 let message = "the original of this resend may have run before its route changed";
                 pending.record_drop(
-                    &link.session,
+                    &connection.session,
                     ErrorCode::AlreadyApplied.with_message(message).into(),
                 );
             }
@@ -855,13 +883,13 @@ impl PublishQueue {
 
     /// Takes the stalled publishes out of the limits of the active ones, so that they do not block
     /// the publishes to other cells. Beyond their own limit, MQTT 5 permits refusing them.
-    fn mark_stalled_publishes(&mut self, link: &Link) {
+    fn mark_stalled_publishes(&mut self, connection: &ConnectionContext) {
         for index in 0..self.pending.len() {
             let pending = &mut self.pending[index];
             let stall_time = pending.stall_time;
             if pending.is_stalled {
                 continue;
-            } else if link.now < stall_time {
+            } else if connection.now < stall_time {
                 self.schedule_stall_check(stall_time);
                 continue;
             }
@@ -880,16 +908,16 @@ impl PublishQueue {
                 self.stalled_count += 1;
                 self.stalled_bytes += pending.byte_count;
             } else if pending.is_expendable() {
-                pending.accept_routes(&link.session);
+                pending.accept_routes(&connection.session);
             } else {
                 let sequences = pending.sequences.clone();
                 self.schedule_stall_check(stall_time);
-                if link.packets.is_version_5()
+                if connection.packets.is_version_5()
                     && (self.pending.len() - self.stalled_count > MIN_ACTIVE_PUBLISHES / 2
                         || self.active_bytes > MIN_WINDOW_BYTES / 2)
                 {
                     for (sequence, outcome) in self.calls.cancel_unavailable_calls(sequences) {
-                        self.handle_outcome(&link.session, sequence, outcome);
+                        self.handle_outcome(&connection.session, sequence, outcome);
                     }
                 }
             }

@@ -21,7 +21,7 @@ const MAX_HELD_BYTES: usize = 1 << 20;
 
 /// What a connection does with its next packet.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Intake {
+pub enum PacketHandling {
     Start,
     Hold,
     Discard,
@@ -70,12 +70,12 @@ impl ReadAhead {
 
     /// Decides on the PUBLISH of `header`, which cannot start. Without room to hold it, it is
     /// discarded once no publish has started for `discard_timeout`.
-    pub fn select_intake(
+    pub fn select_handling(
         &mut self,
         header: FixedHeader,
         now: Instant,
         discard_timeout: Option<Duration>,
-    ) -> Intake {
+    ) -> PacketHandling {
         let blocked_duration = now - *self.blocked_since.get_or_insert(now);
         let byte_count = self.byte_count + header.count_buffered_bytes() + CALL_OVERHEAD_BYTES;
         if !self.has_discarded
@@ -83,10 +83,10 @@ impl ReadAhead {
             && byte_count <= MAX_HELD_BYTES
             && self.reservation.try_resize(byte_count)
         {
-            return Intake::Hold;
+            return PacketHandling::Hold;
         }
         self.has_discarded |= discard_timeout.is_some_and(|timeout| blocked_duration >= timeout);
-        if self.has_discarded { Intake::Discard } else { Intake::Wait }
+        if self.has_discarded { PacketHandling::Discard } else { PacketHandling::Wait }
     }
 
     pub fn push_publish(&mut self, received: ReceivedPublish) {

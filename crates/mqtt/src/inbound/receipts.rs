@@ -198,9 +198,9 @@ impl Receipts {
         receipt: Receipt,
         reason: &DropReason,
     ) -> Revision {
-        let has_room = self.failures.len() < MAX_FAILURE_MESSAGE_COUNT;
+        let has_capacity = self.failures.len() < MAX_FAILURE_MESSAGE_COUNT;
         let message_end = reason.message.floor_char_boundary(MAX_FAILURE_MESSAGE_BYTES);
-        let message = reason.message[..if has_room { message_end } else { 0 }].into();
+        let message = reason.message[..if has_capacity { message_end } else { 0 }].into();
         let failure = Failure { reason_code: reason.code.into(), message };
         let revision = record.put_entry(EntryKey::Receipt(packet_id), &(&receipt, Some(&failure)));
         self.stored.remove(&packet_id);

@@ -10,16 +10,19 @@ use cellswarm_types::CellName;
 use rmqtt_codec::types::QoS;
 
 use super::{CALL_TIMEOUT, MAX_BLOCKING_TIME, PublishQueue, RouteState};
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 
 impl PublishQueue {
     /// The first publish waits for [`CALL_TIMEOUT`], and later ones for [`MAX_BLOCKING_TIME`].
-    pub(super) fn refuse_remote_publishes(&mut self, link: &Link) {
-        if self.stalled_count == 0 || !link.packets.is_version_5() || link.now < self.refusal_time {
+    pub(super) fn refuse_remote_publishes(&mut self, connection: &ConnectionContext) {
+        if self.stalled_count == 0
+            || !connection.packets.is_version_5()
+            || connection.now < self.refusal_time
+        {
             return;
         }
-        self.refusal_time = link.now + MAX_BLOCKING_TIME / 4;
-        let control = &link.session.server.control;
+        self.refusal_time = connection.now + MAX_BLOCKING_TIME / 4;
+        let control = &connection.session.server.control;
         if !control.node().is_zone_cut_off() {
             self.has_refused_publish = false;
             return;
@@ -28,7 +31,7 @@ impl PublishQueue {
         let is_remote = |cell: &CellName| control.get_cell_zone(cell) != zone;
         for index in 0..self.pending.len() {
             let pending = &self.pending[index];
-            let has_timed_out = pending.arrival_time + CALL_TIMEOUT <= link.now;
+            let has_timed_out = pending.arrival_time + CALL_TIMEOUT <= connection.now;
             if !pending.is_stalled
                 || pending.publish.qos != QoS::AtLeastOnce
                 || !(has_timed_out || self.has_refused_publish)
@@ -41,7 +44,7 @@ impl PublishQueue {
                     continue;
                 };
                 self.has_refused_publish = true;
-                self.handle_outcome(&link.session, sequence, Err(reason));
+                self.handle_outcome(&connection.session, sequence, Err(reason));
                 // No confirmation of the routes can arrive.
                 if let state @ RouteState::Suspect(_) = &mut self.pending[index].route_state {
                     *state = RouteState::Accepted;

@@ -7,7 +7,7 @@ use cellswarm_delivery::{Message, hash_topic};
 use cellswarm_types::{CellId, CellName, Event, FencingToken};
 use rmqtt_codec::types::{Publish, QoS};
 
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 
 /// Bounds the memory of a bridge that has very many topics.
 const MAX_RETAINED_STATE_COUNT: usize = 16_384;
@@ -33,8 +33,8 @@ pub struct Bridge {
 }
 
 impl Bridge {
-    pub fn is_bridge(&self, link: &Link) -> bool {
-        self.is_version_5_bridge || link.packets.is_bridge()
+    pub fn is_bridge(&self, connection: &ConnectionContext) -> bool {
+        self.is_version_5_bridge || connection.packets.is_bridge()
     }
 
     fn set_retained_state(&mut self, key: TopicKey, token: FencingToken, is_retained: bool) {
@@ -51,7 +51,7 @@ impl Bridge {
     /// A value that has ended while it was queued loses its RETAIN flag.
     pub fn update_retained_message(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         cell: &CellName,
         message: &Message,
         publish: &mut Publish,
@@ -65,7 +65,7 @@ impl Bridge {
         } else if publish.retain {
             self.set_retained_state(key, token, true);
         } else if state.map_or(!message.is_command(), |state| state.is_retained) {
-            clear_retained_message(link, &message.topic);
+            clear_retained_message(connection, &message.topic);
             // The value of `message` has not ended, so a later SUBSCRIBE gets it with RETAIN.
             self.set_retained_state(key, FencingToken::default(), false);
         }
@@ -74,7 +74,7 @@ impl Bridge {
     /// Deletes the bridged broker's message on `topic`, unless it follows the ended value `token`.
     pub fn end_retained_value(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         cell: &CellName,
         topic: &str,
         token: FencingToken,
@@ -85,7 +85,7 @@ impl Bridge {
             return;
         }
         if state.is_none_or(|state| state.is_retained) {
-            clear_retained_message(link, topic);
+            clear_retained_message(connection, topic);
         }
         self.set_retained_state(key, token, false);
     }
@@ -93,7 +93,7 @@ impl Bridge {
     /// Call it for an `event` that is not sent. It has still replaced the earlier values of `topic`.
     pub fn end_earlier_values(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         cell: &CellName,
         topic: &str,
         event: &Event,
@@ -104,7 +104,7 @@ impl Bridge {
             return;
         }
         if state.map_or(event.is_retained, |state| state.is_retained) {
-            clear_retained_message(link, topic);
+            clear_retained_message(connection, topic);
         }
         let previous_token = match token.index.checked_sub(1) {
             Some(index) => FencingToken { index, ..token },
@@ -119,8 +119,8 @@ impl Bridge {
 }
 
 /// An empty retained publish deletes the retained message (MQTT-3.3.1-10).
-fn clear_retained_message(link: &mut Link, topic: &str) {
-    link.packets.queue_packet(Publish {
+fn clear_retained_message(connection: &mut ConnectionContext, topic: &str) {
+    connection.packets.queue_packet(Publish {
         dup: false,
         retain: true,
         qos: QoS::AtMostOnce,

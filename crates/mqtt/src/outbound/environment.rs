@@ -26,8 +26,8 @@ use tokio::time::{Instant, sleep};
 use super::bridge::Bridge;
 use super::filter::list_topics;
 use super::group_starts::{GroupStarts, find_group_starts};
-use super::subscriptions::Subscriptions;
-use crate::connection::Link;
+use super::subscriptions::TopicSubscriptions;
+use crate::connection::ConnectionContext;
 use crate::drops::DropReason;
 use crate::pattern::is_deliverable_topic;
 use crate::payload::convert_outbound_payload;
@@ -118,8 +118,8 @@ async fn read_events(
 }
 
 pub struct ConnectionEnvironment<'a> {
-    pub link: &'a mut Link,
-    pub subscriptions: &'a Subscriptions,
+    pub connection: &'a mut ConnectionContext,
+    pub subscriptions: &'a TopicSubscriptions,
     pub requests: &'a mut Requests,
     pub bridge: &'a mut Bridge,
     /// The zero of all timestamps.
@@ -135,7 +135,7 @@ impl ConnectionEnvironment<'_> {
 
     /// Returns `reply` again as a [`Reply::Group`].
     pub fn request_group_start(&mut self, key: QueueKey, reply: Box<ConsumerReply>) {
-        let control = &self.link.session.server.control;
+        let control = &self.connection.session.server.control;
         let start_search = || find_group_starts(control.clone()).boxed().shared();
         let search = self.requests.group_search.get_or_insert_with(start_search).clone();
         self.requests.start_request(async move {
@@ -145,7 +145,7 @@ impl ConnectionEnvironment<'_> {
 
     /// Deletes a bridge's retained messages on the topics whose last values have ended.
     pub fn clear_ended_values(&mut self, batch: &EventBatch) {
-        if !self.bridge.is_bridge(self.link) {
+        if !self.bridge.is_bridge(self.connection) {
             return;
         }
         for ended in &batch.ended_values {
@@ -160,7 +160,12 @@ impl ConnectionEnvironment<'_> {
                         token > ended.token && self.has_topic(&batch.cell, name, &topic)
                     })
                 {
-                    self.bridge.end_retained_value(self.link, &batch.cell, &topic, ended.token);
+                    self.bridge.end_retained_value(
+                        self.connection,
+                        &batch.cell,
+                        &topic,
+                        ended.token,
+                    );
                 }
             }
         }
@@ -183,7 +188,7 @@ impl ConnectionEnvironment<'_> {
         });
         // A bridged 3.1.1 broker would retain the value beyond its expiry.
         let may_be_retained = !(message.is_command()
-            || (message.expiry_time.is_some() && self.link.packets.is_bridge()));
+            || (message.expiry_time.is_some() && self.connection.packets.is_bridge()));
         Publish {
             dup: message.is_duplicate && packet_id.is_some(),
             retain: message.has_retain_flag && may_be_retained,
@@ -210,17 +215,17 @@ impl Environment for ConnectionEnvironment<'_> {
     }
 
     fn read_clock(&self) -> ClockReading {
-        self.link.session.server.control.node().read_clock()
+        self.connection.session.server.control.node().read_clock()
     }
 
     fn request_wake(&mut self, time: Timestamp) {
         if let Some(time) = self.start_time.checked_add(time - Timestamp::default()) {
-            self.link.request_wake(time);
+            self.connection.request_wake(time);
         }
     }
 
     fn match_event(&self, cell: &CellName, event: &Event) -> Vec<Match> {
-        self.subscriptions.match_event(self.link, cell, event)
+        self.subscriptions.match_event(self.connection, cell, event)
     }
 
     fn has_topic(&self, cell: &CellName, name: &str, topic: &str) -> bool {
@@ -240,7 +245,7 @@ impl Environment for ConnectionEnvironment<'_> {
     }
 
     fn get_uncertainty(&self) -> Option<Uncertainty> {
-        let (since, known_until) = self.subscriptions.get_uncertainty(self.link)?;
+        let (since, known_until) = self.subscriptions.get_uncertainty(self.connection)?;
         Some(Uncertainty { since: self.convert_to_timestamp(since), known_until })
     }
 
@@ -266,11 +271,13 @@ impl Environment for ConnectionEnvironment<'_> {
     }
 
     fn has_write_capacity(&self) -> bool {
-        !self.holds_packets && self.link.packets.has_write_capacity()
+        !self.holds_packets && self.connection.packets.has_write_capacity()
     }
 
     fn has_unread_acknowledgements(&self) -> bool {
-        self.link.throttled_since.is_some_and(|time| time + THROTTLING_TIMEOUT <= self.link.now)
+        self.connection
+            .throttled_since
+            .is_some_and(|time| time + THROTTLING_TIMEOUT <= self.connection.now)
     }
 
     fn send_publish(
@@ -280,21 +287,21 @@ impl Environment for ConnectionEnvironment<'_> {
         packet_id: Option<NonZeroU16>,
     ) -> Result<(), DropCause> {
         let mut publish = self.build_publish(message, packet_id);
-        if self.bridge.is_bridge(self.link) {
-            self.bridge.update_retained_message(self.link, cell, message, &mut publish);
+        if self.bridge.is_bridge(self.connection) {
+            self.bridge.update_retained_message(self.connection, cell, message, &mut publish);
         }
-        if !self.link.packets.queue_packet(publish) {
+        if !self.connection.packets.queue_packet(publish) {
             return Err(DropCause::new(
                 "too_large",
                 "the event exceeds the client's Maximum Packet Size",
             ));
         }
-        self.link.session.server.metrics.deliveries.inc();
+        self.connection.session.server.metrics.deliveries.inc();
         Ok(())
     }
 
     fn send_release(&mut self, packet_id: NonZeroU16) {
-        self.link.packets.queue_packet(Packet::PublishRelease(create_release(packet_id)));
+        self.connection.packets.queue_packet(Packet::PublishRelease(create_release(packet_id)));
     }
 
     fn report_drop(
@@ -304,25 +311,25 @@ impl Environment for ConnectionEnvironment<'_> {
         event: Option<&Event>,
         cause: DropCause,
     ) {
-        self.link.session.server.metrics.event_gaps.inc_by(cause.is_gap().into());
-        self.link
+        self.connection.session.server.metrics.event_gaps.inc_by(cause.is_gap().into());
+        self.connection
             .session
             .record_skipped_delivery(topic, &DropReason::new(cause.name, cause.message));
         if let Some(event) =
-            event.filter(|_| self.bridge.is_bridge(self.link) && is_deliverable_topic(topic))
+            event.filter(|_| self.bridge.is_bridge(self.connection) && is_deliverable_topic(topic))
         {
-            self.bridge.end_earlier_values(self.link, cell, topic, event);
+            self.bridge.end_earlier_values(self.connection, cell, topic, event);
         }
     }
 
     fn get_process_id(&self) -> u64 {
-        let server = &self.link.session.server;
+        let server = &self.connection.session.server;
         let boot_count = server.get_incarnation().map_or(0, |incarnation| incarnation.boot_count);
         server.control.node().get_replica_id().0.wrapping_add(boot_count)
     }
 
     fn is_process_alive(&self, process_id: u64) -> bool {
-        self.link.session.server.control.get_members().iter().any(|member| {
+        self.connection.session.server.control.get_members().iter().any(|member| {
             member.is_alive()
                 && member.profile.replica.0.wrapping_add(member.incarnation.boot_count)
                     == process_id
@@ -331,25 +338,26 @@ impl Environment for ConnectionEnvironment<'_> {
 
     fn submit_request(&mut self, key: QueueKey, cell: &CellName, request: ConsumerRequest) {
         let reply =
-            access_consumer(self.link.session.server.control.clone(), cell.clone(), request);
+            access_consumer(self.connection.session.server.control.clone(), cell.clone(), request);
         self.requests.start_request(async move { Ok(Reply::Consumer(key, reply.await?.into())) });
     }
 
     fn read_events(&mut self, cell: &CellName, start: EventPosition) {
-        let batch = read_events(self.link.session.server.control.clone(), cell.clone(), start);
+        let batch =
+            read_events(self.connection.session.server.control.clone(), cell.clone(), start);
         self.requests.start_request(async { Ok(Reply::Events(batch.await?.into())) });
     }
 
     fn get_record_status(&self) -> RecordStatus {
-        match &self.link.record {
+        match &self.connection.record {
             record if !record.is_loaded() => RecordStatus::Unloaded,
-            record if record.is_unavailable(self.link.now) => RecordStatus::Stalled,
+            record if record.is_unavailable(self.connection.now) => RecordStatus::Stalled,
             _ => RecordStatus::Available,
         }
     }
 
     fn change_record(&mut self, change: RecordChange) -> u64 {
-        let record = &mut self.link.record;
+        let record = &mut self.connection.record;
         let revision = match change {
             RecordChange::Block { index, cell: Some(cell) } => {
                 record.put_entry(EntryKey::PacketIdBlock(index), cell)
@@ -371,15 +379,17 @@ impl Environment for ConnectionEnvironment<'_> {
     }
 
     fn is_record_committed(&self, revision: u64) -> bool {
-        self.link.record.is_committed(crate::session_store::Revision(revision))
+        self.connection.record.is_committed(crate::session_store::Revision(revision))
     }
 }
 
 /// Requests a poll at the time from which [`Environment::has_unread_acknowledgements`] holds.
-pub fn request_throttling_wake(link: &mut Link) {
-    if let Some(time) =
-        link.throttled_since.map(|time| time + THROTTLING_TIMEOUT).filter(|&time| link.now < time)
+pub fn request_throttling_wake(connection: &mut ConnectionContext) {
+    if let Some(time) = connection
+        .throttled_since
+        .map(|time| time + THROTTLING_TIMEOUT)
+        .filter(|&time| connection.now < time)
     {
-        link.request_wake(time);
+        connection.request_wake(time);
     }
 }

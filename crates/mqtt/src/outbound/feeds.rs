@@ -16,7 +16,7 @@ use cellswarm_types::{
 };
 use tokio::time::Instant;
 
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::wire::CloseReason;
 
 /// A connection ends once its node has been unable to serve a pattern for this long.
@@ -37,9 +37,9 @@ pub struct Feeds {
 }
 
 impl Feeds {
-    pub fn new(link: &Link) -> Self {
+    pub fn new(connection: &ConnectionContext) -> Self {
         Self {
-            subscriber: link.session.server.control.node().create_subscriber(),
+            subscriber: connection.session.server.control.node().create_subscriber(),
             subscriptions: Vec::new(),
             pattern_ids: BTreeSet::new(),
             pending: BTreeMap::new(),
@@ -78,7 +78,7 @@ impl Feeds {
     /// A pattern also reads the cells that were deleted from `deleted_since` on.
     pub fn start_feeds(
         &mut self,
-        link: &Link,
+        connection: &ConnectionContext,
         delivery: &Delivery,
         deleted_since: Option<SwarmTime>,
     ) {
@@ -90,7 +90,7 @@ impl Feeds {
                 CellSelector::Cell(_) => delivery.get_position(id),
                 CellSelector::Pattern(_) => {
                     self.pattern_ids.insert(id);
-                    EventPosition::Since(link.session.server.get_swarm_time())
+                    EventPosition::Since(connection.session.server.get_swarm_time())
                 }
             };
             let index = self.find_index(id);
@@ -159,7 +159,7 @@ impl Feeds {
     pub fn poll_update(
         &mut self,
         context: &mut Context,
-        link: &Link,
+        connection: &ConnectionContext,
     ) -> Poll<Result<Option<Update>, CloseReason>> {
         let update = ready!(self.subscriber.poll_update(context))?;
         let id = update.subscription.selector_id();
@@ -172,13 +172,13 @@ impl Feeds {
                     self.unavailable.remove(&id);
                     self.pattern_deadline = None;
                 }
-                UpdateKind::Unavailable { .. } if link.session.server.is_isolated() => {
+                UpdateKind::Unavailable { .. } if connection.session.server.is_isolated() => {
                     return Poll::Ready(Err(CloseReason::new_isolation()));
                 }
                 UpdateKind::Unavailable { cell } => {
                     self.unavailable.insert(id);
                     if cell.is_none() {
-                        self.pattern_deadline.get_or_insert(link.now + PATTERN_TIMEOUT);
+                        self.pattern_deadline.get_or_insert(connection.now + PATTERN_TIMEOUT);
                     }
                 }
             }
@@ -186,11 +186,16 @@ impl Feeds {
         Poll::Ready(Ok(matches!(update.kind, UpdateKind::Batch(_)).then_some(update)))
     }
 
-    pub fn check_pattern_deadline(&mut self, link: &mut Link) -> Result<(), CloseReason> {
+    pub fn check_pattern_deadline(
+        &mut self,
+        connection: &mut ConnectionContext,
+    ) -> Result<(), CloseReason> {
         self.pattern_deadline.take_if(|_| self.pattern_ids.is_empty());
         match self.pattern_deadline {
-            Some(deadline) if deadline <= link.now => return Err(CloseReason::new_isolation()),
-            Some(deadline) => link.request_wake(deadline),
+            Some(deadline) if deadline <= connection.now => {
+                return Err(CloseReason::new_isolation());
+            }
+            Some(deadline) => connection.request_wake(deadline),
             None => {}
         }
         Ok(())

@@ -32,11 +32,11 @@ use futures_util::future::{OptionFuture, join};
 use rmqtt_codec::v5::{
     DisconnectReasonCode, Packet, PublishAck2, PublishAck2Reason, Subscribe, Unsubscribe,
 };
-use subscriptions::Subscriptions;
+use subscriptions::TopicSubscriptions;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MqttServer;
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::session::Signal;
 use crate::session_store::{EntryKey, RecordCopy, ZoneCopy, decode_value};
 use crate::wire::{CloseReason, create_release};
@@ -85,7 +85,7 @@ pub enum SessionCopy {
 
 pub struct Outbound {
     delivery: Delivery,
-    pub subscriptions: Subscriptions,
+    pub subscriptions: TopicSubscriptions,
     pub feeds: Feeds,
     requests: Requests,
     bridge: Bridge,
@@ -94,18 +94,25 @@ pub struct Outbound {
 }
 
 impl Outbound {
-    pub fn new(link: &Link) -> Self {
-        let receive_maximum = usize::from(link.receive_maximum.map_or(u16::MAX, NonZeroU16::get));
-        let (exchange_capacity, abandoned_limit) = match link.packets.is_version_5() {
+    pub fn new(connection: &ConnectionContext) -> Self {
+        let receive_maximum =
+            usize::from(connection.receive_maximum.map_or(u16::MAX, NonZeroU16::get));
+        let (exchange_capacity, abandoned_limit) = match connection.packets.is_version_5() {
             true => [(receive_maximum - 1).clamp(1, MAX_ABANDONED_LIMIT); 2].into(),
             false => (VERSION_3_RECEIVE_MAXIMUM - 1, VERSION_3_ABANDONED_LIMIT),
         };
-        let subscriptions = Subscriptions::new(link);
+        let subscriptions = TopicSubscriptions::new(connection);
         let delivery = Delivery::new(Settings {
-            consumer_key: link.record.is_persistent().then_some(link.session.client_key.0),
-            owner: ConsumerOwner { epoch: link.terms.epoch.into(), id: link.terms.connection_id },
+            consumer_key: connection
+                .record
+                .is_persistent()
+                .then_some(connection.session.client_key.0),
+            owner: ConsumerOwner {
+                epoch: connection.terms.epoch.into(),
+                id: connection.terms.connection_id,
+            },
             start: subscriptions.start_time,
-            session_expiry: Duration::from_secs(link.terms.expiry_seconds.into()),
+            session_expiry: Duration::from_secs(connection.terms.expiry_seconds.into()),
             receive_maximum,
             exchange_capacity,
             abandoned_limit,
@@ -114,23 +121,23 @@ impl Outbound {
         Self {
             delivery,
             subscriptions,
-            feeds: Feeds::new(link),
+            feeds: Feeds::new(connection),
             requests: Requests::default(),
             bridge: Bridge::default(),
-            start_time: link.now,
+            start_time: connection.now,
         }
     }
 
     fn split_environment<'a>(
         &'a mut self,
-        link: &'a mut Link,
+        connection: &'a mut ConnectionContext,
     ) -> (&'a mut Delivery, ConnectionEnvironment<'a>) {
         let Self { delivery, subscriptions, requests, bridge, start_time, .. } = self;
         let start_time = *start_time;
         (
             delivery,
             ConnectionEnvironment {
-                link,
+                connection,
                 subscriptions,
                 requests,
                 bridge,
@@ -143,31 +150,31 @@ impl Outbound {
     /// Uses a copy of a record that is not loaded.
     pub fn load_record_copy(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         copy: SessionCopy,
     ) -> Result<(), CellError> {
         match copy {
             SessionCopy::Replica(copy) => {
                 self.load_packet_ids(&copy.entries)?;
-                self.subscriptions.load_copy(link, &mut self.feeds, &copy, FilterSource::Copy)
+                self.subscriptions.load_copy(connection, &mut self.feeds, &copy, FilterSource::Copy)
             }
             SessionCopy::Zone(copy) => {
                 self.load_packet_ids(&copy.entries)?;
-                self.subscriptions.load_zone_copy(link, &mut self.feeds, copy)
+                self.subscriptions.load_zone_copy(connection, &mut self.feeds, copy)
             }
         }
     }
 
     pub fn load_record(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         entries: &[(EntryKey, Bytes)],
     ) -> Result<(), CellError> {
         self.load_packet_ids(entries)?;
         if entries.iter().any(|(key, _)| *key == EntryKey::Gap) {
             self.delivery.mark_session_gap();
         }
-        self.subscriptions.load_record(link, &mut self.feeds, entries)
+        self.subscriptions.load_record(connection, &mut self.feeds, entries)
     }
 
     fn load_packet_ids(&mut self, entries: &[(EntryKey, Bytes)]) -> Result<(), CellError> {
@@ -193,28 +200,36 @@ impl Outbound {
         Ok(())
     }
 
-    pub fn handle_subscribe(&mut self, link: &mut Link, subscribe: Subscribe) {
+    pub fn handle_subscribe(&mut self, connection: &mut ConnectionContext, subscribe: Subscribe) {
         let mut options = subscribe.topic_filters.iter().map(|(_, options)| options);
         self.bridge.is_version_5_bridge |=
             options.any(|options| options.no_local && options.retain_as_published);
         self.requests.group_search = None;
-        self.subscriptions.handle_subscribe(link, (&mut self.feeds, &mut self.delivery), subscribe);
+        self.subscriptions.handle_subscribe(
+            connection,
+            (&mut self.feeds, &mut self.delivery),
+            subscribe,
+        );
     }
 
-    pub fn handle_unsubscribe(&mut self, link: &mut Link, unsubscribe: Unsubscribe) {
-        self.subscriptions.handle_unsubscribe(link, unsubscribe);
+    pub fn handle_unsubscribe(
+        &mut self,
+        connection: &mut ConnectionContext,
+        unsubscribe: Unsubscribe,
+    ) {
+        self.subscriptions.handle_unsubscribe(connection, unsubscribe);
     }
 
-    pub fn refresh_routes(&mut self, link: &Link) {
-        self.subscriptions.refresh_routes(link, &mut self.feeds);
+    pub fn refresh_routes(&mut self, connection: &ConnectionContext) {
+        self.subscriptions.refresh_routes(connection, &mut self.feeds);
     }
 
     /// Handles a PUBREC that reports success.
-    pub fn handle_receipt(&mut self, link: &mut Link, packet_id: NonZeroU16) {
-        let (delivery, mut environment) = self.split_environment(link);
+    pub fn handle_receipt(&mut self, connection: &mut ConnectionContext, packet_id: NonZeroU16) {
+        let (delivery, mut environment) = self.split_environment(connection);
         if !delivery.handle_receipt(&mut environment, packet_id) {
             let reason_code = PublishAck2Reason::PacketIdNotFound;
-            link.packets.queue_packet(Packet::PublishRelease(PublishAck2 {
+            connection.packets.queue_packet(Packet::PublishRelease(PublishAck2 {
                 reason_code,
                 ..create_release(packet_id)
             }));
@@ -222,8 +237,8 @@ impl Outbound {
     }
 
     /// Handles PUBACK, PUBCOMP, or a PUBREC that reports a failure.
-    pub fn handle_completion(&mut self, link: &mut Link, packet_id: NonZeroU16) {
-        let (delivery, mut environment) = self.split_environment(link);
+    pub fn handle_completion(&mut self, connection: &mut ConnectionContext, packet_id: NonZeroU16) {
+        let (delivery, mut environment) = self.split_environment(connection);
         delivery.handle_completion(&mut environment, packet_id);
     }
 
@@ -241,20 +256,20 @@ impl Outbound {
         self.delivery.count_bytes() + self.feeds.count_received_bytes() + self.bridge.count_bytes()
     }
 
-    pub fn send_fallbacks_early(&mut self, link: &mut Link) {
-        let (delivery, mut environment) = self.split_environment(link);
+    pub fn send_fallbacks_early(&mut self, connection: &mut ConnectionContext) {
+        let (delivery, mut environment) = self.split_environment(connection);
         delivery.send_fallbacks(&mut environment, true);
     }
 
     /// Stores the progress of a connection that has ended, so that no acknowledged command is sent again.
     pub fn store_progress(
         mut self: Box<Self>,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
     ) -> impl Future<Output = ()> + use<> {
         self.requests = Requests::default();
-        let (delivery, mut environment) = self.split_environment(link);
+        let (delivery, mut environment) = self.split_environment(connection);
         delivery.store_final_progress(&mut environment);
-        let zone_write = OptionFuture::from(self.subscriptions.finish_zone_copy(link));
+        let zone_write = OptionFuture::from(self.subscriptions.finish_zone_copy(connection));
         let requests = futures_util::stream::iter(self.requests.futures).flatten();
         async { _ = timeout(FINAL_UPDATE_TIMEOUT, join(requests.count(), zone_write)).await }
     }
@@ -262,53 +277,57 @@ impl Outbound {
     pub fn poll_progress(
         &mut self,
         context: &mut Context,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
     ) -> Result<(), CloseReason> {
-        if self.subscriptions.apply_changes(link, &mut self.feeds, &mut self.delivery) {
-            let (delivery, mut environment) = self.split_environment(link);
+        if self.subscriptions.apply_changes(connection, &mut self.feeds, &mut self.delivery) {
+            let (delivery, mut environment) = self.split_environment(connection);
             delivery.handle_selection_change(&mut environment);
         }
-        self.subscriptions.poll_zone_copy(context, link);
-        environment::request_throttling_wake(link);
+        self.subscriptions.poll_zone_copy(context, connection);
+        environment::request_throttling_wake(connection);
         for _ in 0..MAX_UPDATES_PER_POLL {
-            while self.poll_reply(context, link)? {}
-            self.advance_delivery(link)?;
-            let has_written =
-                !link.packets.has_write_capacity() && link.packets.poll_flush(context).is_ready();
+            while self.poll_reply(context, connection)? {}
+            self.advance_delivery(connection)?;
+            let has_written = !connection.packets.has_write_capacity()
+                && connection.packets.poll_flush(context).is_ready();
             // The first poll of a new request submits it.
-            if has_written || self.poll_reply(context, link)? {
+            if has_written || self.poll_reply(context, connection)? {
                 continue;
             }
-            if !self.delivery.has_capacity() || !self.poll_update(context, link)? {
-                return self.feeds.check_pattern_deadline(link);
+            if !self.delivery.has_capacity() || !self.poll_update(context, connection)? {
+                return self.feeds.check_pattern_deadline(connection);
             }
         }
-        self.advance_delivery(link)?;
+        self.advance_delivery(connection)?;
         context.waker().wake_by_ref();
         Ok(())
     }
 
-    fn advance_delivery(&mut self, link: &mut Link) -> Result<(), CloseReason> {
-        let (delivery, environment) = self.split_environment(link);
+    fn advance_delivery(&mut self, connection: &mut ConnectionContext) -> Result<(), CloseReason> {
+        let (delivery, environment) = self.split_environment(connection);
         let is_registering = delivery.is_registering(&environment);
         let holds_packets =
-            self.subscriptions.send_acknowledgements(link, &self.feeds, is_registering);
-        self.subscriptions.acknowledge_removals(link, &self.delivery);
-        let (delivery, environment) = self.split_environment(link);
+            self.subscriptions.send_acknowledgements(connection, &self.feeds, is_registering);
+        self.subscriptions.acknowledge_removals(connection, &self.delivery);
+        let (delivery, environment) = self.split_environment(connection);
         let mut environment = ConnectionEnvironment { holds_packets, ..environment };
         let result = delivery.advance(&mut environment);
         if result == Err(CloseCause::Unanswered) {
             delivery.send_fallbacks(&mut environment, true);
         } else if holds_packets && is_registering && !delivery.is_registering(&environment) {
-            link.request_wake(link.now);
+            connection.request_wake(connection.now);
         }
         Ok(result?)
     }
 
     /// Returns false if no cell has replied.
-    fn poll_reply(&mut self, context: &mut Context, link: &mut Link) -> Result<bool, CloseReason> {
+    fn poll_reply(
+        &mut self,
+        context: &mut Context,
+        connection: &mut ConnectionContext,
+    ) -> Result<bool, CloseReason> {
         let Some(reply) = self.requests.poll_reply(context)? else { return Ok(false) };
-        let (delivery, mut environment) = self.split_environment(link);
+        let (delivery, mut environment) = self.split_environment(connection);
         match reply {
             Reply::Consumer(key, reply)
                 if delivery.needs_group_start(&environment, key, &reply) =>
@@ -329,12 +348,18 @@ impl Outbound {
     }
 
     /// Returns false if no feed has an update.
-    fn poll_update(&mut self, context: &mut Context, link: &mut Link) -> Result<bool, CloseReason> {
-        let Poll::Ready(update) = self.feeds.poll_update(context, link)? else { return Ok(false) };
+    fn poll_update(
+        &mut self,
+        context: &mut Context,
+        connection: &mut ConnectionContext,
+    ) -> Result<bool, CloseReason> {
+        let Poll::Ready(update) = self.feeds.poll_update(context, connection)? else {
+            return Ok(false);
+        };
         if let Some(Update { subscription, kind: UpdateKind::Batch(batch) }) = update
-            && link.session.credential.covers_cell(&batch.cell)
+            && connection.session.credential.covers_cell(&batch.cell)
         {
-            let (delivery, mut environment) = self.split_environment(link);
+            let (delivery, mut environment) = self.split_environment(connection);
             environment.clear_ended_values(&batch);
             delivery.handle_batch(&mut environment, subscription.index().wrapping_add(1), batch);
         }

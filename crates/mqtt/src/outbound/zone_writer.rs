@@ -11,7 +11,7 @@ use futures_util::future::{BoxFuture, try_join_all};
 use tokio::time::Instant;
 
 use super::filter::{Filter, FilterSource, StoredFilter};
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::epoch::ConnectionEpoch;
 use crate::session_store::{EntryKey, ZoneCopy, replace_zone_copy};
 
@@ -40,14 +40,18 @@ pub struct ZoneWriter {
 
 impl ZoneWriter {
     /// Returns `None` unless the session is persistent and this node has a zone.
-    pub fn new(link: &Link) -> Option<Box<Self>> {
-        let zone = link.session.server.control.node().get_zone();
-        (zone.is_some() && link.record.is_persistent())
+    pub fn new(connection: &ConnectionContext) -> Option<Box<Self>> {
+        let zone = connection.session.server.control.node().get_zone();
+        (zone.is_some() && connection.record.is_persistent())
             .then(|| Self { zone, ..Self::default() }.into())
     }
 
     /// Starts to delete the copies of the other zones that the record names in `entries`.
-    pub fn load_record(writer: &mut Option<Box<Self>>, link: &Link, entries: &[(EntryKey, Bytes)]) {
+    pub fn load_record(
+        writer: &mut Option<Box<Self>>,
+        connection: &ConnectionContext,
+        entries: &[(EntryKey, Bytes)],
+    ) {
         let mut zones = Vec::from_iter(entries.iter().filter_map(|(key, _)| match key {
             EntryKey::Zone(zone) => Some(zone.clone()),
             _ => None,
@@ -61,7 +65,7 @@ impl ZoneWriter {
         if zones.is_empty() {
             return;
         }
-        let (session, epoch) = (link.session.clone(), link.terms.epoch);
+        let (session, epoch) = (connection.session.clone(), connection.terms.epoch);
         let delete_copy = move |zone: String| {
             let (control, client_key) = (session.server.control.clone(), session.client_key);
             async move {
@@ -101,7 +105,7 @@ impl ZoneWriter {
     /// all of them do.
     pub fn start_write(
         &mut self,
-        link: &Link,
+        connection: &ConnectionContext,
         mut copy: ZoneCopy,
         filters: impl Iterator<Item = (Filter, FilterSource)>,
         complete_time: SwarmTime,
@@ -121,9 +125,10 @@ impl ZoneWriter {
             }
             copy.filters.push((text, StoredFilter { options: state.options, start_time }, source));
         }
-        let (control, client_key) = (link.session.server.control.clone(), link.session.client_key);
-        let is_unread =
-            link.session.lacks_zone_copy.load(Ordering::Relaxed) && !link.record.is_loaded();
+        let (control, client_key) =
+            (connection.session.server.control.clone(), connection.session.client_key);
+        let is_unread = connection.session.lacks_zone_copy.load(Ordering::Relaxed)
+            && !connection.record.is_loaded();
         let write = async move {
             // The end of the connection is its last write, which a delayed one must not replace.
             let get_order = |copy: &ZoneCopy| (copy.epoch, copy.disconnect_time.is_some());
@@ -137,7 +142,8 @@ impl ZoneWriter {
             };
             replace_zone_copy(&control, (&zone, client_key), Some(&copy), is_replaced).await
         };
-        (self.write, self.is_outdated) = (Some((write.boxed(), link.now + STALL_TIMEOUT)), false);
+        (self.write, self.is_outdated) =
+            (Some((write.boxed(), connection.now + STALL_TIMEOUT)), false);
     }
 
     pub fn take_write(&mut self) -> Option<BoxFuture<'static, Result<(), CellError>>> {
@@ -145,14 +151,14 @@ impl ZoneWriter {
     }
 
     /// A copy that cannot be stored ends no connection, because only a cut-off zone needs it.
-    pub fn poll_requests(&mut self, context: &mut Context, link: &mut Link) {
+    pub fn poll_requests(&mut self, context: &mut Context, connection: &mut ConnectionContext) {
         let log_error = |error: &CellError| tracing::warn!(%error, "cannot update a zone's copy of an MQTT session");
         if let Some((write, stall_time)) = &mut self.write {
             if let Poll::Ready(result) = write.poll_unpin(context) {
                 _ = result.inspect_err(log_error);
                 self.write = None;
-            } else if link.now < *stall_time {
-                link.request_wake(*stall_time);
+            } else if connection.now < *stall_time {
+                connection.request_wake(*stall_time);
             }
         }
         if let Some(Poll::Ready(result)) =
@@ -160,7 +166,7 @@ impl ZoneWriter {
         {
             self.deletion = None;
             for zone in result.inspect_err(log_error).into_iter().flatten() {
-                link.record.delete_entry(EntryKey::Zone(zone));
+                connection.record.delete_entry(EntryKey::Zone(zone));
             }
         }
     }

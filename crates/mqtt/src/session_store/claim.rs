@@ -15,7 +15,7 @@ use cellswarm_types::{CellError, ErrorCode, SwarmTime};
 use parking_lot::Mutex;
 
 use super::{
-    ABSENT_SESSION_ID, ClientKey, EntryKey, KeyKind, Owner, Record, create_takeover_error,
+    ABSENT_SESSION_ID, ClientKey, EntryKey, KeyKind, Owner, SessionRecord, create_takeover_error,
     encode_value, get_shard_cell,
 };
 use crate::MqttServer;
@@ -29,7 +29,7 @@ const MAX_CLOCK_SKEW_MS: u64 = 400;
 
 pub struct ClaimRequest {
     pub session: Arc<Session>,
-    pub record: Record,
+    pub record: SessionRecord,
     pub connection_id: u64,
     pub is_clean_start: bool,
     pub expiry_seconds: u32,

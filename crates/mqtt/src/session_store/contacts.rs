@@ -21,8 +21,8 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ABSENT_SESSION_ID, ClientKey, EntryKey, KeyKind, Owner, Record, TOKEN_HASH_BYTES, ZoneCopy,
-    decode_value, encode_value, get_shard_cell,
+    ABSENT_SESSION_ID, ClientKey, EntryKey, KeyKind, Owner, SessionRecord, TOKEN_HASH_BYTES,
+    ZoneCopy, decode_value, encode_value, get_shard_cell,
 };
 use crate::MqttServer;
 use crate::announcements::Announcement;
@@ -174,7 +174,7 @@ impl Owner {
     }
 }
 
-impl Record {
+impl SessionRecord {
     pub(super) fn build_identity_write(&self, identity: &ClientIdentity) -> KeyState {
         (build_contact_key(self.client_key, ContactPart::Identity), Some(encode_value(identity)))
     }
@@ -190,7 +190,7 @@ impl MqttServer {
         self: Arc<Self>,
         client_key: ClientKey,
     ) -> Result<(), CellError> {
-        let record = Record { control: self.control.clone(), client_key };
+        let record = SessionRecord { control: self.control.clone(), client_key };
         let (previous, entries) = (record.read_owner().await?, record.read_entries().await?);
         let clock = self.control.node().read_clock();
         let min_epoch = previous.map(|owner| owner.epoch.get_successor()).unwrap_or_default();

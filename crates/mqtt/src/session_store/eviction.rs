@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use cellswarm_types::{CellError, ErrorCode};
 
-use super::{Record, TOKEN_HASH_BYTES, list_owners};
+use super::{SessionRecord, TOKEN_HASH_BYTES, list_owners};
 use crate::drops::DropReason;
 use crate::session::Session;
 
@@ -47,7 +47,7 @@ impl Session {
             (owner.is_resumable(&clock), owner.session_id != owner.connection_id, Reverse(idle_ms))
         });
         for (key, owner) in owners.iter().take(EVICTION_COUNT) {
-            match (Record { control: control.clone(), client_key: *key })
+            match (SessionRecord { control: control.clone(), client_key: *key })
                 .delete_record(owner, false)
                 .await
             {

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::sweep::RECONNECTION_GRACE_PERIOD;
-use super::{ClientKey, KeyKind, Owner, Record, decode_value, encode_value};
+use super::{ClientKey, KeyKind, Owner, SessionRecord, decode_value, encode_value};
 use crate::MqttServer;
 use crate::announcements::Announcement;
 use crate::epoch::ConnectionEpoch;
@@ -288,7 +288,7 @@ async fn may_be_connected(server: &MqttServer, client_key: ClientKey, owner: &Ow
 
 /// Stores the connection of `entry` as one whose node has restarted.
 async fn write_owner(server: &Arc<MqttServer>, entry: &LocalWill) -> Result<(), CellError> {
-    let record = Record { control: server.control.clone(), client_key: entry.client_key };
+    let record = SessionRecord { control: server.control.clone(), client_key: entry.client_key };
     let previous = record.read_owner().await?;
     let owner = match previous {
         None if entry.will.is_none() => return Ok(()),

@@ -250,12 +250,12 @@ pub async fn list_stored_filters(
 
 /// Reads and writes the record of one client.
 #[derive(Clone)]
-pub struct Record {
+pub struct SessionRecord {
     pub control: Arc<Control>,
     pub client_key: ClientKey,
 }
 
-impl Record {
+impl SessionRecord {
     pub async fn read_owner(&self) -> Result<Option<Owner>, CellError> {
         self.read_value(KeyKind::Owner).await
     }

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::contacts::remove_expired_contacts;
 use super::local_wills::store_abandoned_entries;
-use super::{ClientKey, KeyKind, LastContact, Owner, Record, SHARD_COUNT, list_owners};
+use super::{ClientKey, KeyKind, LastContact, Owner, SHARD_COUNT, SessionRecord, list_owners};
 use crate::MqttServer;
 use crate::retry::draw_recovery_delay;
 use crate::will::{EndedConnection, Will};
@@ -175,7 +175,7 @@ impl Shard {
             owners = list_owners(control, self.index, &[]).await?;
         } else {
             for &client_key in clients {
-                let record = Record { control: control.clone(), client_key };
+                let record = SessionRecord { control: control.clone(), client_key };
                 let owner = record.read_owner().await?;
                 owners.extend(owner.map(|owner| (client_key, owner)));
             }
@@ -269,7 +269,7 @@ impl Shard {
     /// Does whatever is due for a record whose connection has ended.
     async fn settle_record(&self, client_key: ClientKey, stored: Owner) -> Result<(), CellError> {
         let server = &self.server;
-        let record = Record { control: server.control.clone(), client_key };
+        let record = SessionRecord { control: server.control.clone(), client_key };
         let clock = server.control.node().read_clock();
         let owner = Owner {
             disconnect_time: stored.disconnect_time.or(Some(clock.get_instant())),

@@ -7,10 +7,10 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::EventLoop;
-use crate::subscriber::Delivery;
+use crate::subscriber::UpdateBatch;
 
 /// The subscribers of this boot, each with a sender while it waits for updates.
-pub(super) type Subscribers = FxHashMap<SubscriberId, Option<oneshot::Sender<Delivery>>>;
+pub(super) type Subscribers = FxHashMap<SubscriberId, Option<oneshot::Sender<UpdateBatch>>>;
 
 impl EventLoop {
     /// Does nothing before the swarm is initialized, so the subscriber's next poll fails.
@@ -20,7 +20,11 @@ impl EventLoop {
         }
     }
 
-    pub(crate) fn request_updates(&mut self, id: SubscriberId, sender: oneshot::Sender<Delivery>) {
+    pub(crate) fn request_updates(
+        &mut self,
+        id: SubscriberId,
+        sender: oneshot::Sender<UpdateBatch>,
+    ) {
         if let Some(slot) = self.subscribers.get_mut(&id) {
             *slot = Some(sender);
             self.runtime.handle_subscription_command(SubscriptionCommand::RequestUpdates(id));
@@ -33,10 +37,10 @@ impl EventLoop {
     }
 
     pub(super) fn deliver_updates(&mut self, batch_time: Instant) {
-        for (id, updates) in self.runtime.take_deliveries() {
+        for (id, updates) in self.runtime.take_update_batches() {
             if let Some(sender) = self.subscribers.get_mut(&id).and_then(Option::take) {
                 let _ = sender
-                    .send(Delivery { updates, clock: (self.runtime.read_clock(), batch_time) });
+                    .send(UpdateBatch { updates, clock: (self.runtime.read_clock(), batch_time) });
             }
         }
     }

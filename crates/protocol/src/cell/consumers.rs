@@ -15,7 +15,7 @@ use cellswarm_types::{
     SwarmTime, Value, get_generation_start,
 };
 
-use super::event_buffer::{EVENTS, build_token_key};
+use super::event_buffer::{EVENTS, build_fencing_token_key};
 use super::events::decode_event;
 use super::{MetadataKey, Transaction, decode_entry};
 
@@ -66,7 +66,7 @@ impl Transaction<'_> {
             // A recovery may have discarded later updates.
             reply.horizon = horizon
                 .unwrap_or_else(|| self.get_metadata(MetadataKey::ConsumerHorizon))
-                .max(self.get_generation_token());
+                .max(self.get_generation_fencing_token());
             let is_update = matches!(request.change, ConsumerChange::Update { .. });
             (reply.legacy_log, reply.consumer) =
                 ((!is_update).then(|| self.read_delivery_log(key)), consumer);
@@ -193,7 +193,7 @@ impl Transaction<'_> {
 
     /// See [`cellswarm_types::EventBatch::last_commands`]. `first` is the first event of the batch.
     pub(super) fn list_last_commands(&self, first: Option<FencingToken>) -> Vec<Event> {
-        let token_key_length = build_token_key(FencingToken::default()).len();
+        let token_key_length = build_fencing_token_key(FencingToken::default()).len();
         let dropped = self.list_dropped_commands().into_iter();
         let mut commands =
             BTreeMap::from_iter(dropped.map(|event| ((event.name.clone(), false), event)));

@@ -126,7 +126,7 @@ impl Transaction<'_> {
 
     /// A restore or a recovery counts as an outage of unknown length.
     pub(super) fn has_event_expired(&self, event: &Event) -> bool {
-        let is_restored = event.token <= self.get_generation_token()
+        let is_restored = event.token <= self.get_generation_fencing_token()
             && !is_mutation_active("expiry_survives_restore");
         event
             .get_remaining_lifetime(&self.clock)

@@ -57,7 +57,7 @@ pub(super) const LOGS: EventBuffer = EventBuffer {
     max_bytes: 16 << 10,
 };
 
-pub(super) fn build_token_key(token: FencingToken) -> Vec<u8> {
+pub(super) fn build_fencing_token_key(token: FencingToken) -> Vec<u8> {
     [&token.version.to_be_bytes()[..], &token.index.to_be_bytes()].concat()
 }
 
@@ -66,7 +66,7 @@ impl Transaction<'_> {
         if !event.is_retained {
             self.start_delivery_logs(event.token);
         }
-        let mut key = build_token_key(event.token);
+        let mut key = build_fencing_token_key(event.token);
         if !event.is_retained && !is_mutation_active("store_events_in_one_share") {
             key.extend((xxh3_64(event.name.as_bytes()) as u32).to_be_bytes());
         }
@@ -80,7 +80,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn drop_events_before(&mut self, buffer: &EventBuffer, token: FencingToken) {
-        let (table, end_key) = (self.value[buffer.section].clone(), build_token_key(token));
+        let (table, end_key) = (self.value[buffer.section].clone(), build_fencing_token_key(token));
         for (key, _) in table.iter().take_while(|(key, _)| **key < *end_key) {
             self.drop_event(buffer, key);
         }

@@ -15,7 +15,7 @@ use cellswarm_types::{
     get_generation, get_generation_start,
 };
 
-use super::event_buffer::{EVENTS, EventBuffer, LOGS, build_token_key};
+use super::event_buffer::{EVENTS, EventBuffer, LOGS, build_fencing_token_key};
 use super::{MetadataKey, Transaction};
 use crate::subscription::{Deletion, Segment};
 
@@ -68,7 +68,7 @@ impl Transaction<'_> {
     /// Makes the stored copy of the retained `event` expired on every clock, or replaces it with
     /// `fallback`. The subscribers that have received `event` apply its expiry themselves.
     pub(super) fn replace_expired_event(&mut self, event: &Event, fallback: Option<&Event>) {
-        let key = build_token_key(event.token);
+        let key = build_fencing_token_key(event.token);
         if self.value[EVENTS.section].get(&key).is_some() {
             self.set(EVENTS.section, &key, None);
             let expiry = Expiry { start: ClockInstant::from_elapsed_ms(0), lifetime_ms: 0 };
@@ -156,7 +156,7 @@ impl Transaction<'_> {
         start: EventPosition,
         gap: Option<FencingToken>,
     ) -> Version {
-        let end_key = first.map(build_token_key);
+        let end_key = first.map(build_fencing_token_key);
         let mut entries = self.value[buffer.section].iter();
         let previous = entries.rfind(|(key, _)| end_key.as_ref().is_none_or(|end| **key < **end));
         let previous = previous.map_or(0, |(_, entry)| decode_event(entry).token.version);
@@ -170,7 +170,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the highest token that an event from before the last restore or recovery can have.
-    pub(super) fn get_generation_token(&self) -> FencingToken {
+    pub(super) fn get_generation_fencing_token(&self) -> FencingToken {
         FencingToken::at_end_of(get_generation_start(get_generation(self.base_version)))
     }
 
@@ -181,11 +181,11 @@ impl Transaction<'_> {
         token: FencingToken,
     ) -> (Vec<Event>, Option<FencingToken>) {
         let entries =
-            self.value[buffer.section].iter_from(Bound::Excluded(&build_token_key(token)));
+            self.value[buffer.section].iter_from(Bound::Excluded(&build_fencing_token_key(token)));
         let mut last_lost: FencingToken = self.get_metadata(buffer.last_dropped_key);
         if token.version > 0 {
             // A new generation may have discarded events that followed the reader's token.
-            last_lost = last_lost.max(self.get_generation_token());
+            last_lost = last_lost.max(self.get_generation_fencing_token());
         }
         (
             entries
@@ -204,7 +204,7 @@ impl Transaction<'_> {
     ) -> (Vec<Event>, Option<FencingToken>) {
         let (mut events, mut gap) = self.read_events_after(buffer, FencingToken::default());
         gap.take_if(|_| self.get_metadata::<SwarmTime>(buffer.drop_time_key) < time);
-        let generation_token = self.get_generation_token();
+        let generation_token = self.get_generation_fencing_token();
         let earlier_count = events.partition_point(|event| event.token <= generation_token);
         if events.drain(..earlier_count).any(|event| event.swarm_time >= time) {
             gap = Some(generation_token);
@@ -250,8 +250,8 @@ impl Transaction<'_> {
             previous.map_or(0, |event| event.token.index + 1 + u16::from(event.fallback.is_some()));
         // The events of an earlier generation can have the times of another swarm.
         let (last_token, last_time) = self.get_last_position(buffer);
-        let is_ordered =
-            last_token > self.get_generation_token() && !is_mutation_active("event_time_decreases");
+        let is_ordered = last_token > self.get_generation_fencing_token()
+            && !is_mutation_active("event_time_decreases");
         let create_expiry = |lifetime_ms| Expiry { start: self.clock.get_instant(), lifetime_ms };
         Event {
             token: FencingToken { version: self.new_version, index },

@@ -55,7 +55,7 @@ use cellswarm_types::{
 pub(crate) use deferred_replies::FinishedCall;
 pub(crate) use forecast::ForecastIds;
 pub(crate) use operations::{Answer, Step};
-use send_cycles::{CycleRemedy, DetectedCycle, WaitState};
+use send_cycles::{CycleResolution, DetectedCycle, WaitState};
 pub(crate) use sender_cache::SenderCache;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -170,8 +170,8 @@ pub(crate) struct NodeView<'a> {
     pub is_destination_stalled: &'a dyn Fn(CellId) -> bool,
     /// Returns `None` for a destination without undelivered sends.
     pub get_wait_state: &'a dyn Fn(CellId) -> Option<&'a WaitState>,
-    /// Returns the strongest remedy that any destination has for a source.
-    pub find_remedy: &'a dyn Fn(CellId) -> Option<CycleRemedy>,
+    /// Returns the strongest resolution that any destination has for a source.
+    pub find_resolution: &'a dyn Fn(CellId) -> Option<CycleResolution>,
 }
 
 /// One atomic step of a cell. It creates a version if it changes anything.

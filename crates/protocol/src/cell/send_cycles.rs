@@ -20,7 +20,7 @@ const MAX_CYCLE_SOURCES: usize = 256;
 
 /// How a cell handles the sends of a source whose runs need a full destination in the same cycle.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum CycleRemedy {
+pub(crate) enum CycleResolution {
     /// They have the limit of [`RunKind::CycleSend`], and wait beyond it.
     HigherLimit,
     /// They fail beyond that limit, because every cell of the cycle had reached it.
@@ -41,8 +41,8 @@ struct Wait {
 pub(crate) struct WaitState {
     /// `None` if a send has completed since the last deferral.
     wait: Option<Wait>,
-    remedies: BTreeMap<CellId, CycleRemedy>,
-    /// The most sends that the destination has had since the first remedy.
+    resolutions: BTreeMap<CellId, CycleResolution>,
+    /// The most sends that the destination has had since the first resolution.
     peak_send_count: usize,
 }
 
@@ -82,25 +82,25 @@ impl WaitState {
         self.wait.map(|wait| wait.greatest_probe)
     }
 
-    pub fn has_remedies(&self) -> bool {
-        !self.remedies.is_empty()
+    pub fn has_resolutions(&self) -> bool {
+        !self.resolutions.is_empty()
     }
 
-    pub fn get_remedy(&self, source: CellId) -> Option<CycleRemedy> {
-        self.remedies.get(&source).copied()
+    pub fn get_resolution(&self, source: CellId) -> Option<CycleResolution> {
+        self.resolutions.get(&source).copied()
     }
 
     pub fn is_failing_sends(&self) -> bool {
-        self.remedies.values().any(|&remedy| remedy == CycleRemedy::Failure)
+        self.resolutions.values().any(|&resolution| resolution == CycleResolution::Failure)
     }
 
-    pub fn start_remedy(&mut self, source: CellId, remedy: CycleRemedy) {
-        if self.remedies.len() < MAX_CYCLE_SOURCES || self.remedies.contains_key(&source) {
-            self.remedies.insert(source, remedy);
+    pub fn start_resolution(&mut self, source: CellId, resolution: CycleResolution) {
+        if self.resolutions.len() < MAX_CYCLE_SOURCES || self.resolutions.contains_key(&source) {
+            self.resolutions.insert(source, resolution);
         }
     }
 
-    /// Ends the remedies once the destination's undelivered sends have halved.
+    /// Ends the resolutions once the destination's undelivered sends have halved.
     pub fn update_send_count(&mut self, send_count: usize) {
         self.peak_send_count = self.peak_send_count.max(send_count);
         if 2 * send_count <= self.peak_send_count {
@@ -109,11 +109,11 @@ impl WaitState {
     }
 }
 
-/// A remedy that a transaction has found necessary for the sends of `source`.
+/// A resolution that a transaction has found necessary for the sends of `source`.
 pub(crate) struct DetectedCycle {
     pub source: CellId,
     pub destination: CellId,
-    pub remedy: CycleRemedy,
+    pub resolution: CycleResolution,
 }
 
 impl Transaction<'_> {
@@ -129,33 +129,33 @@ impl Transaction<'_> {
         if blockers.is_empty() {
             return Ok(RunKind::Send);
         }
-        let (remedy, blockers) = match usage.list_blockers(sends, RunKind::CycleSend) {
-            cycle_blockers if cycle_blockers.is_empty() => (CycleRemedy::HigherLimit, blockers),
-            cycle_blockers => (CycleRemedy::Failure, cycle_blockers),
+        let (resolution, blockers) = match usage.list_blockers(sends, RunKind::CycleSend) {
+            cycle_blockers if cycle_blockers.is_empty() => (CycleResolution::HigherLimit, blockers),
+            cycle_blockers => (CycleResolution::Failure, cycle_blockers),
         };
-        let (source, has_headroom) = (send.source.id(), remedy == CycleRemedy::HigherLimit);
+        let (source, has_headroom) = (send.source.id(), resolution == CycleResolution::HigherLimit);
         let proves_cycle = |probe: WaitProbe| {
             ((probe.source, probe.sequence) == (source, send.sequence)
                 || is_mutation_active("accept_any_probe"))
                 && (has_headroom || !probe.has_headroom)
                 && (has_headroom || !is_mutation_active("never_fail_cycle_sends"))
         };
-        // No remedy helps while a destination outside the cycle blocks the run too.
+        // No resolution helps while a destination outside the cycle blocks the run too.
         for destination in blockers {
             let state = (self.node.get_wait_state)(destination);
             let probe = state.and_then(WaitState::get_probe);
             // A hub would otherwise need a proof for each pair of a source and a destination.
-            let current_remedy = match probe {
-                Some(_) => (self.node.find_remedy)(source),
-                None => state.and_then(|state| state.get_remedy(source)),
+            let current_resolution = match probe {
+                Some(_) => (self.node.find_resolution)(source),
+                None => state.and_then(|state| state.get_resolution(source)),
             };
-            if current_remedy >= Some(remedy) {
+            if current_resolution >= Some(resolution) {
                 continue;
             }
             if !probe.is_some_and(proves_cycle) {
                 return Err(DeferralCause { blocker: destination, has_headroom, probe });
             }
-            self.detected_cycles.push(DetectedCycle { source, destination, remedy });
+            self.detected_cycles.push(DetectedCycle { source, destination, resolution });
         }
         Ok(RunKind::CycleSend)
     }

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use super::reply_list::{PayloadHash, StoredReply};
 use super::sender_cache::{Sender, SenderCache};
 use super::sender_entry::{RECENT_PERIOD_S, WINDOWED_LIMITS};
-use super::sender_segment::{LogRecord, Segment, SegmentWriter};
+use super::sender_segment::{Segment, SegmentWriter, SenderLogRecord};
 use super::{Answer, Transaction};
 
 const MAX_LOG_BYTES: usize = 512 << 10;
@@ -170,7 +170,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn replay_record(&mut self, record: LogRecord, time_s: u64) {
+    fn replay_record(&mut self, record: SenderLogRecord, time_s: u64) {
         let Some(slot) = self.get_sender_log().get_slot(record.slot) else { return };
         slot.last_version = record.version;
         let sequence = slot.base_sequence.wrapping_add(record.sequence_offset);
@@ -213,7 +213,7 @@ impl Transaction<'_> {
         else {
             return false;
         };
-        if !self.get_sender_log().writer.has_room(now_s) {
+        if !self.get_sender_log().writer.has_capacity(now_s) {
             self.store_open_segment();
             let log = self.get_sender_log();
             log.writer.start_segment(now_s);
@@ -222,7 +222,7 @@ impl Transaction<'_> {
         let log = self.get_sender_log();
         let slot = log.get_slot(slot_number).expect("the slot of a cached entry is in use");
         slot.last_version = version;
-        let record = LogRecord {
+        let record = SenderLogRecord {
             slot: slot_number,
             sequence_offset: id.sequence.wrapping_sub(slot.base_sequence),
             retry_window: id.retry_window,
@@ -318,9 +318,9 @@ impl Transaction<'_> {
             let is_old = age_s > RECENT_PERIOD_S
                 && (self.version().saturating_sub(version) >= min_version_count
                     || age_s > MAX_OUTAGE_S);
-            let has_room = expired_count < MAX_EXPIRED_SEGMENT_COUNT
+            let has_capacity = expired_count < MAX_EXPIRED_SEGMENT_COUNT
                 && self.senders.batch_senders.len() < MAX_CHANGED_ENTRY_COUNT;
-            if log.byte_count <= MAX_LOG_BYTES && !(is_old && has_room) {
+            if log.byte_count <= MAX_LOG_BYTES && !(is_old && has_capacity) {
                 return;
             }
             self.expire_oldest_segment();
@@ -360,7 +360,7 @@ impl Transaction<'_> {
 
     /// Moves into the entry what it must keep of `record`: the sequence, and the reply if that is
     /// the sender's latest or within its retry window.
-    fn expire_record(&mut self, record: LogRecord, restore_body: impl Fn(Sender) -> Vec<u8>) {
+    fn expire_record(&mut self, record: SenderLogRecord, restore_body: impl Fn(Sender) -> Vec<u8>) {
         let Some(&mut slot) = self.get_sender_log().get_slot(record.slot) else { return };
         let sequence = slot.base_sequence.wrapping_add(record.sequence_offset);
         let has_window = record.retry_window.is_some();
@@ -410,7 +410,7 @@ fn restore_body(sender: Sender, segment: Segment, index: usize) -> Vec<u8> {
     sender.needs_reply_body().then(|| segment.restore_body(index)).flatten().unwrap_or_default()
 }
 
-fn create_reply(record: LogRecord, sequence: u64, body: &[u8]) -> StoredReply<'_> {
-    let LogRecord { version, payload_hash, .. } = record;
+fn create_reply(record: SenderLogRecord, sequence: u64, body: &[u8]) -> StoredReply<'_> {
+    let SenderLogRecord { version, payload_hash, .. } = record;
     StoredReply { sequence, version, payload_hash, error_code: None, body }
 }

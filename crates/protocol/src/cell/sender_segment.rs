@@ -23,7 +23,7 @@ const FULL_SEGMENT_BYTES: usize = 960;
 
 /// One ID of a message that has succeeded.
 #[derive(Clone, Copy, Default)]
-pub(super) struct LogRecord {
+pub(super) struct SenderLogRecord {
     pub slot: u16,
     /// The sequence minus the base of the slot, wrapping around.
     pub sequence_offset: u64,
@@ -36,26 +36,26 @@ pub(super) struct LogRecord {
 pub(super) struct SegmentWriter {
     pub bytes: Vec<u8>,
     time_s: u64,
-    previous_record: LogRecord,
+    previous_record: SenderLogRecord,
     previous_body: Vec<u8>,
     patch: Vec<u8>,
 }
 
 impl SegmentWriter {
     /// True if a record at `time_s` may join the open segment.
-    pub fn has_room(&self, time_s: u64) -> bool {
+    pub fn has_capacity(&self, time_s: u64) -> bool {
         (1..FULL_SEGMENT_BYTES).contains(&self.bytes.len()) && self.time_s == time_s
     }
 
     pub fn start_segment(&mut self, time_s: u64) {
-        (self.time_s, self.previous_record) = (time_s, LogRecord::default());
+        (self.time_s, self.previous_record) = (time_s, SenderLogRecord::default());
         self.previous_body.clear();
         self.bytes.clear();
         append_varint(time_s, &mut self.bytes);
     }
 
     /// Without a `body`, the record gets an arbitrary one.
-    pub fn append_record(&mut self, record: LogRecord, body: Option<&[u8]>) {
+    pub fn append_record(&mut self, record: SenderLogRecord, body: Option<&[u8]>) {
         let (previous, output) =
             (std::mem::replace(&mut self.previous_record, record), &mut self.bytes);
         let continues = body.is_none()
@@ -85,7 +85,7 @@ impl SegmentWriter {
 pub(super) struct Segment<'a> {
     pub time_s: u64,
     input: &'a [u8],
-    previous_record: LogRecord,
+    previous_record: SenderLogRecord,
 }
 
 impl<'a> Segment<'a> {
@@ -110,7 +110,7 @@ impl<'a> Segment<'a> {
 
     /// Returns the record and its patch. Consumes nothing after an error.
     #[inline]
-    fn decode_record(&mut self) -> Result<(LogRecord, &'a [u8]), DecodeError> {
+    fn decode_record(&mut self) -> Result<(SenderLogRecord, &'a [u8]), DecodeError> {
         let (mut input, mut record, mut patch) = (self.input, self.previous_record, &[][..]);
         let header = decode_varint(&mut input)?;
         record.slot = u16::try_from(header >> FLAG_COUNT).or(Err(MALFORMED_SEGMENT))?;
@@ -132,10 +132,10 @@ impl<'a> Segment<'a> {
 }
 
 impl Iterator for Segment<'_> {
-    type Item = LogRecord;
+    type Item = SenderLogRecord;
 
     #[inline]
-    fn next(&mut self) -> Option<LogRecord> {
+    fn next(&mut self) -> Option<SenderLogRecord> {
         self.decode_record().ok().map(|(record, _)| record)
     }
 }

@@ -104,7 +104,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
                     && if section == Section::LatestEvents {
                         key == event.name.as_bytes()
                     } else {
-                        key.starts_with(&super::event_buffer::build_token_key(event.token))
+                        key.starts_with(&super::event_buffer::build_fencing_token_key(event.token))
                     }
             }),
     }

@@ -11,7 +11,7 @@ use cellswarm_types::flow_control::{
 use cellswarm_types::{Timestamp, WorkClass};
 
 use crate::context::Context;
-use crate::delivery::Delivery;
+use crate::inbound_request::InboundRequest;
 use crate::message::Feedback;
 
 /// Grows by a quarter in each control interval with too many requests, and shrinks by a sixteenth
@@ -63,24 +63,24 @@ pub(crate) struct HostAdmission {
 }
 
 impl HostAdmission {
-    /// True if `delivery` must not join `queue`, the waiting requests of its cell.
+    /// True if `inbound` must not join `queue`, the waiting requests of its cell.
     pub fn must_refuse_request(
         &self,
         context: &Context,
-        queue: &VecDeque<Delivery>,
-        delivery: &Delivery,
+        queue: &VecDeque<InboundRequest>,
+        inbound: &InboundRequest,
     ) -> bool {
-        if delivery.get_class() == WorkClass::Committed {
+        if inbound.get_class() == WorkClass::Committed {
             return false;
         }
         let scheduler = &context.node.scheduler;
 
-        let mut max_delay = MAX_HOST_QUEUE_DELAY.min(delivery.get_deadline() - context.now);
+        let mut max_delay = MAX_HOST_QUEUE_DELAY.min(inbound.get_deadline() - context.now);
         // A connection has one publish without a predecessor per cell, and repeats it until it succeeds.
-        let position = delivery.forwarded.request.get_stream_position();
+        let position = inbound.forwarded.request.get_stream_position();
         let is_exempt =
-            delivery.is_admitted || position.is_some_and(|position| position.predecessor.is_none());
-        if !is_exempt && must_limit_delivery(context, delivery) {
+            inbound.is_admitted || position.is_some_and(|position| position.predecessor.is_none());
+        if !is_exempt && must_limit_request(context, inbound) {
             if scheduler.load.is_overloaded() {
                 return true;
             }
@@ -99,25 +99,25 @@ impl HostAdmission {
         self.credit_delay.create_refusal_feedback(now)
     }
 
-    /// Returns the feedback for `delivery`, which has just run.
-    pub fn record_answer(&mut self, context: &Context, delivery: &Delivery) -> Feedback {
+    /// Returns the feedback for `inbound`, which has just run.
+    pub fn record_answer(&mut self, context: &Context, inbound: &InboundRequest) -> Feedback {
         let (now, scheduler) = (context.now, &context.node.scheduler);
-        let head_since = self.last_answer_at.replace(now).unwrap_or(now).max(delivery.received_at);
+        let head_since = self.last_answer_at.replace(now).unwrap_or(now).max(inbound.received_at);
         let service_time = MAX_SERVICE_TIME_SAMPLE.min(now - head_since);
         self.mean_service_time = (self.mean_service_time * 15 + service_time) / 16;
-        let has_excess = !delivery.is_admitted
+        let has_excess = !inbound.is_admitted
             && scheduler.load.is_congested()
-            && must_limit_delivery(context, delivery);
+            && must_limit_request(context, inbound);
         Feedback {
             is_congested: scheduler.load.is_congested()
-                || now - delivery.received_at > 2 * TARGET_DELAY,
+                || now - inbound.received_at > 2 * TARGET_DELAY,
             credit_delay_ms: self.credit_delay.update_delay(now, has_excess),
-            ..delivery.feedback
+            ..inbound.feedback
         }
     }
 }
 
-fn must_limit_delivery(context: &Context, delivery: &Delivery) -> bool {
-    let is_ingress_local = delivery.get_ingress() == context.local_replica();
-    context.node.scheduler.must_limit_request(&delivery.forwarded.request, is_ingress_local)
+fn must_limit_request(context: &Context, inbound: &InboundRequest) -> bool {
+    let is_ingress_local = inbound.get_ingress() == context.local_replica();
+    context.node.scheduler.must_limit_request(&inbound.forwarded.request, is_ingress_local)
 }

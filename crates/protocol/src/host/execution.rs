@@ -14,8 +14,8 @@ use crate::cell::backup_snapshot::get_backup_number;
 use crate::cell::timers::Firing;
 use crate::cell::{Answer, NodeView, Step, Transaction};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
-use crate::delivery::{Delivery, compute_max_run_delay};
-use crate::record::Record;
+use crate::inbound_request::{InboundRequest, compute_max_run_delay};
+use crate::record::ReplicaRecord;
 use crate::scheduler::ReplyDemand;
 
 /// Execution waits while more than this is proposed and not committed.
@@ -32,7 +32,7 @@ const ANSWER_MEMORY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SCHEDULED_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) enum Job {
-    Request(Delivery),
+    Request(InboundRequest),
     Timer(Box<Firing>),
 }
 
@@ -47,7 +47,7 @@ pub(super) struct DeferredJob {
 /// Execution cannot continue before the given time, or if `None`, before another input.
 struct Blocked(Option<Timestamp>);
 
-fn get_state_id(record: &Record) -> Option<ContentId> {
+fn get_state_id(record: &ReplicaRecord) -> Option<ContentId> {
     record.get_partial_value().map(|value| value[Section::State].get_content_id())
 }
 
@@ -56,14 +56,14 @@ impl Host {
     pub(super) fn execute(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
     ) -> Option<Timestamp> {
         if let Some(time) = self.get_batch_end(context, record, queue) {
             return Some(time);
         }
-        let has_room = self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES;
-        let continue_at = if has_room {
+        let has_capacity = self.replication.count_uncommitted_bytes() <= MAX_UNCOMMITTED_BYTES;
+        let continue_at = if has_capacity {
             self.run_steps(context, record, queue)
         } else {
             self.refuse_late_calls(context, queue)
@@ -85,8 +85,8 @@ impl Host {
     pub(super) fn get_batch_end(
         &self,
         context: &Context,
-        record: &Record,
-        queue: &VecDeque<Delivery>,
+        record: &ReplicaRecord,
+        queue: &VecDeque<InboundRequest>,
     ) -> Option<Timestamp> {
         let is_collecting = self.fan_in.is_hot(context.now)
             && (1..self.get_step_limit(context)).contains(&queue.len())
@@ -98,7 +98,7 @@ impl Host {
     }
 
     /// True if the next [`Self::execute`] will probably begin with a queued request.
-    pub(super) fn can_start_requests(&self, context: &Context, record: &Record) -> bool {
+    pub(super) fn can_start_requests(&self, context: &Context, record: &ReplicaRecord) -> bool {
         self.deferred_job.is_none()
             && self.pending_work.is_some()
             && self.page_misses.is_none()
@@ -112,7 +112,7 @@ impl Host {
     }
 
     /// No budget covers an outcome that cannot be applied at once, so its job runs again later.
-    fn discard_blocked_outcome(&mut self, queue: &mut VecDeque<Delivery>) {
+    fn discard_blocked_outcome(&mut self, queue: &mut VecDeque<InboundRequest>) {
         let Some(deferred) = self.deferred_job.take_if(|deferred| deferred.outcome.is_some())
         else {
             return;
@@ -121,16 +121,16 @@ impl Host {
         if let Some(RunOutcome { result: Ok(effects), .. }) = &deferred.outcome {
             self.peak_answer_bytes = self.peak_answer_bytes.max(effects.reply.len() as u32);
         }
-        if let Job::Request(delivery) = deferred.job {
-            queue.push_front(delivery);
+        if let Job::Request(inbound) = deferred.job {
+            queue.push_front(inbound);
         }
     }
 
     fn run_steps(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
     ) -> Option<Timestamp> {
         let initial_prepared_count = context.environment.count_prepared_runs();
         let step_limit = self.get_step_limit(context);
@@ -184,7 +184,7 @@ impl Host {
     }
 
     /// True if the node has memory for the reply of the next step.
-    fn try_admit_reply(&mut self, context: &mut Context, record: &Record) -> bool {
+    fn try_admit_reply(&mut self, context: &mut Context, record: &ReplicaRecord) -> bool {
         let demand = ReplyDemand {
             cell: record.cell,
             waiting_since: self.reply_waiting_since.unwrap_or(context.now),
@@ -208,15 +208,15 @@ impl Host {
     pub(super) fn try_start_load(
         &self,
         context: &mut Context,
-        record: &Record,
-        queue: &VecDeque<Delivery>,
+        record: &ReplicaRecord,
+        queue: &VecDeque<InboundRequest>,
     ) -> bool {
         let class = match queue.front() {
             // A failover ends only with the new host's first answer.
             Some(_) if self.is_elected && self.message_count == 0 => WorkClass::Recovery,
             // A timer must not wait until each value of a failed host has been examined.
             _ if self.is_timer_due(context, record) => WorkClass::Recovery,
-            delivery => delivery.map_or(WorkClass::Committed, Delivery::get_class),
+            inbound => inbound.map_or(WorkClass::Committed, InboundRequest::get_class),
         };
         context.node.scheduler.value_loads.try_start_load(context.now, record.cell, class)
     }
@@ -227,11 +227,11 @@ impl Host {
     fn must_delay_first_write(
         &self,
         context: &mut Context,
-        record: &Record,
-        queue: &VecDeque<Delivery>,
+        record: &ReplicaRecord,
+        queue: &VecDeque<InboundRequest>,
     ) -> bool {
         (self.version == record.config().epoch || context.node.is_memory_exhausted)
-            && queue.front().is_some_and(|delivery| delivery.get_class() == WorkClass::New)
+            && queue.front().is_some_and(|inbound| inbound.get_class() == WorkClass::New)
             && context.has_transfer_backlog(&record.config().members)
             && !context.node.first_writes.try_charge_cost(
                 context.now,
@@ -248,8 +248,8 @@ impl Host {
     fn has_runnable_step(
         &self,
         context: &Context,
-        record: &Record,
-        queue: &VecDeque<Delivery>,
+        record: &ReplicaRecord,
+        queue: &VecDeque<InboundRequest>,
     ) -> bool {
         match &self.deferred_job {
             Some(deferred) => deferred.outcome.is_some() && !self.is_awaiting_majority(),
@@ -263,25 +263,25 @@ impl Host {
         }
     }
 
-    fn get_timer_delay(&self, context: &Context, record: &Record) -> Option<Duration> {
+    fn get_timer_delay(&self, context: &Context, record: &ReplicaRecord) -> Option<Duration> {
         let timer_queue = self.pending_work.as_ref()?.timers.as_ref()?;
         let get_deployment = || context.environment.get_deployment(&record.header().name);
         timer_queue.get_delay(&context.environment.read_clock(), get_deployment)
     }
 
-    pub(super) fn is_timer_due(&self, context: &Context, record: &Record) -> bool {
+    pub(super) fn is_timer_due(&self, context: &Context, record: &ReplicaRecord) -> bool {
         self.get_timer_delay(context, record).is_some_and(|delay| delay.is_zero())
     }
 
     /// True if the next request reads events, and a timer became due while the cell had no host. A
     /// subscriber would otherwise get the "on" of a dose whose `stop` is overdue.
-    fn must_delay_event_read(&self, context: &Context, queue: &VecDeque<Delivery>) -> bool {
+    fn must_delay_event_read(&self, context: &Context, queue: &VecDeque<InboundRequest>) -> bool {
         // A timer that keeps setting itself to a past time would otherwise delay the read for ever.
         const MAX_VERSIONS_BEFORE_READ: u64 = 256;
         if self.version.saturating_sub(self.adopted_version) > MAX_VERSIONS_BEFORE_READ {
             return false;
         }
-        let operation = queue.front().map(|delivery| &delivery.forwarded.request.operation);
+        let operation = queue.front().map(|inbound| &inbound.forwarded.request.operation);
         let hosting_duration = self.started_at.map_or(Duration::ZERO, |time| context.now - time);
         matches!(operation, Some(Operation::ReadEvents { .. }))
             && self.pending_work.as_ref().and_then(|work| work.timers.as_ref()).is_some_and(
@@ -291,7 +291,7 @@ impl Host {
             )
     }
 
-    fn get_timer_poll_time(&self, context: &Context, record: &Record) -> Option<Timestamp> {
+    fn get_timer_poll_time(&self, context: &Context, record: &ReplicaRecord) -> Option<Timestamp> {
         self.get_timer_delay(context, record)
             .filter(|_| !self.is_paused(context.now))
             .filter(|&delay| delay <= MAX_SCHEDULED_DELAY)
@@ -301,8 +301,8 @@ impl Host {
     fn run_step(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
     ) -> Result<(), Blocked> {
         if let Some(DeferredJob { job, outcome: Some(outcome), .. }) =
             self.deferred_job.take().map(|deferred| *deferred)
@@ -331,9 +331,9 @@ impl Host {
                 timer_queue.postpone(context.now);
                 *timers_id = Default::default();
             }
-        } else if let Some(delivery) = queue.pop_front() {
+        } else if let Some(inbound) = queue.pop_front() {
             self.was_last_job_timer = false;
-            return self.start_request(context, record, queue, delivery);
+            return self.start_request(context, record, queue, inbound);
         }
         Ok(())
     }
@@ -341,13 +341,13 @@ impl Host {
     fn start_request(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
-        mut delivery: Delivery,
+        record: &mut ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
+        mut inbound: InboundRequest,
     ) -> Result<(), Blocked> {
         // An ingress that was cut off may have chosen replicas that have since been replaced, or
         // have applied earlier placement rules.
-        if let Operation::Register { name, config } = &mut delivery.forwarded.request.operation
+        if let Operation::Register { name, config } = &mut inbound.forwarded.request.operation
             && context.environment.has_rules_of_revision(config.rule_revision)
             && (config.rule_revision < context.environment.get_rule_revision()
                 || !config.members.iter().all(|&member| context.is_alive(member)))
@@ -359,7 +359,7 @@ impl Host {
             }
         }
         let previous_version = self.version;
-        let forwarded = &delivery.forwarded;
+        let forwarded = &inbound.forwarded;
         let step = self
             .transact(context, record, |transaction| transaction.start_request(&forwarded.request));
         if matches!(forwarded.request.operation, Operation::Send(_)) {
@@ -372,13 +372,13 @@ impl Host {
         }
         match step {
             Step::Run(invocation) => {
-                return self.start_job(context, record, queue, Job::Request(delivery), invocation);
+                return self.start_job(context, record, queue, Job::Request(inbound), invocation);
             }
             Step::Answer(answer) => {
-                self.withhold_answer(context, delivery, answer, self.version > previous_version)
+                self.withhold_answer(context, inbound, answer, self.version > previous_version)
             }
             Step::AwaitPredecessor { last_sequence } => {
-                self.reorder_buffer.hold_request(context, delivery, last_sequence)
+                self.reorder_buffer.hold_request(context, inbound, last_sequence)
             }
         }
         Ok(())
@@ -387,16 +387,16 @@ impl Host {
     fn start_job(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
         job: Job,
         mut invocation: Invocation,
     ) -> Result<(), Blocked> {
-        if let Job::Request(delivery) = &job
-            && delivery.get_class() == WorkClass::New
+        if let Job::Request(inbound) = &job
+            && inbound.get_class() == WorkClass::New
         {
             invocation.max_queue_delay =
-                Some(compute_max_run_delay(delivery.get_deadline() - context.now));
+                Some(compute_max_run_delay(inbound.get_deadline() - context.now));
         }
         let random_seed = self.page_misses.as_ref().and_then(|misses| misses.get_random_seed());
         match context.run_handler(RunOwner::Host(record.cell), invocation, random_seed) {
@@ -415,12 +415,12 @@ impl Host {
     fn postpone_job(
         &mut self,
         context: &mut Context,
-        record: &Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
         job: Job,
     ) -> Blocked {
-        if let Job::Request(delivery) = job {
-            queue.push_front(delivery);
+        if let Job::Request(inbound) = job {
+            queue.push_front(inbound);
         }
         self.is_engine_unusable =
             context.node.engine_health.record_failure(&record.header().name, context.now);
@@ -430,16 +430,16 @@ impl Host {
     fn finish_job(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
         job: Job,
         outcome: RunOutcome,
     ) -> Result<(), Blocked> {
         if self.detect_miss(context, record, &outcome) {
             // The same job is the next one. A timer is still stored and due.
             self.was_last_job_timer = matches!(job, Job::Request(_));
-            if let Job::Request(delivery) = job {
-                queue.push_front(delivery);
+            if let Job::Request(inbound) = job {
+                queue.push_front(inbound);
             }
             return Ok(());
         }
@@ -447,16 +447,16 @@ impl Host {
             return Err(self.postpone_job(context, record, queue, job));
         }
         if outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
-            && let Job::Request(delivery) = job
+            && let Job::Request(inbound) = job
         {
-            delivery.refuse(context, self.admission.create_refusal_feedback(context.now));
+            inbound.refuse(context, self.admission.create_refusal_feedback(context.now));
             return Ok(());
         }
         context.node.engine_health.record_success(&record.header().name);
         if !self.try_admit_effects(context, record, &job, &outcome)
-            && let Job::Request(delivery) = job
+            && let Job::Request(inbound) = job
         {
-            queue.push_front(delivery);
+            queue.push_front(inbound);
             return Err(Blocked(Some(context.now)));
         }
         if !self.pass_majority_check(context, &job, &outcome) {
@@ -470,12 +470,12 @@ impl Host {
         }
         let previous_version = self.version;
         match job {
-            Job::Request(delivery) => {
-                let request = &delivery.forwarded.request;
+            Job::Request(inbound) => {
+                let request = &inbound.forwarded.request;
                 let answer = self.transact(context, record, |transaction| {
                     transaction.finish_request(request, outcome)
                 });
-                self.withhold_answer(context, delivery, answer, self.version > previous_version);
+                self.withhold_answer(context, inbound, answer, self.version > previous_version);
             }
             Job::Timer(firing) => {
                 let dry_run = self.transact(context, record, |transaction| {
@@ -494,13 +494,13 @@ impl Host {
     fn withhold_answer(
         &mut self,
         context: &mut Context,
-        mut delivery: Delivery,
+        mut inbound: InboundRequest,
         answer: Answer,
         is_write: bool,
     ) {
-        delivery.feedback = self.admission.record_answer(context, &delivery);
+        inbound.feedback = self.admission.record_answer(context, &inbound);
         if let Some(error) = answer.result.as_ref().err().filter(|error| error.is_pending_reply()) {
-            self.add_reply_waiter(context.now, &delivery, error);
+            self.add_reply_waiter(context.now, &inbound, error);
         }
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
@@ -514,10 +514,10 @@ impl Host {
         let result = answer.into_result(context.settings.replica);
         if is_write {
             statistics.writes_total += 1;
-            self.gate.withhold_write(delivery, self.version, result);
+            self.gate.withhold_write(inbound, self.version, result);
         } else {
             statistics.reads_total += 1;
-            self.gate.withhold_read(delivery, read_version, result);
+            self.gate.withhold_read(inbound, read_version, result);
         }
     }
 
@@ -525,7 +525,7 @@ impl Host {
     pub fn transact<T>(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
+        record: &mut ReplicaRecord,
         body: impl FnOnce(&mut Transaction) -> T,
     ) -> T {
         let (header, value) =
@@ -536,7 +536,7 @@ impl Host {
             outbox.is_some_and(|outbox| outbox.is_destination_stalled(now, destination))
         };
         let get_wait_state = |destination| outbox?.get_wait_state(destination);
-        let find_remedy = |source| outbox?.find_remedy(source);
+        let find_resolution = |source| outbox?.find_resolution(source);
         let mut transaction = Transaction::new(
             header,
             value,
@@ -554,7 +554,7 @@ impl Host {
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),
                 is_destination_stalled: &is_destination_stalled,
                 get_wait_state: &get_wait_state,
-                find_remedy: &find_remedy,
+                find_resolution: &find_resolution,
             },
         );
         let output = body(&mut transaction);
@@ -579,7 +579,7 @@ impl Host {
             self.withhold_deferred_outcomes(context, finished_calls);
         }
         if let Some(outbox) = &mut self.outbox {
-            outbox.start_remedies(detected_cycles);
+            outbox.start_resolutions(detected_cycles);
         }
         output
     }

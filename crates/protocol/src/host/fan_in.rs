@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::Settings;
 use crate::context::Context;
-use crate::delivery::Delivery;
+use crate::inbound_request::InboundRequest;
 
 const SAMPLE_DURATION: Duration = Duration::from_millis(500);
 /// A hot cell becomes cold below this fraction of the rate or of the ingresses that made it hot.
@@ -55,8 +55,8 @@ pub(crate) struct FanIn {
 }
 
 impl FanIn {
-    pub fn record_request(&mut self, context: &Context, delivery: &Delivery) {
-        let (ingress, uses_proxy) = (delivery.get_ingress(), delivery.forwarded.uses_proxy);
+    pub fn record_request(&mut self, context: &Context, inbound: &InboundRequest) {
+        let (ingress, uses_proxy) = (inbound.get_ingress(), inbound.forwarded.uses_proxy);
         let now = context.now;
         if self.sample_ends_at <= now {
             // The first request to a new host shows whether the cell was hot before.
@@ -79,7 +79,7 @@ impl FanIn {
         // A new host keeps the earlier assignments, because a change reorders a backlog.
         if let Some(HotState { proxies, .. }) = self.hot.as_deref_mut()
             && proxies.iter().all(|proxy| !proxy.ingresses.contains(&ingress))
-            && let Some(proxy) = proxies.iter_mut().find(|proxy| proxy.replica == delivery.sender)
+            && let Some(proxy) = proxies.iter_mut().find(|proxy| proxy.replica == inbound.sender)
         {
             proxy.add_ingress(ingress);
         }

@@ -7,8 +7,8 @@ use cellswarm_types::RunCost;
 use super::Host;
 use crate::cell::ForecastIds;
 use crate::context::Context;
-use crate::delivery::Delivery;
-use crate::record::Record;
+use crate::inbound_request::InboundRequest;
+use crate::record::ReplicaRecord;
 use crate::run_forecast::RunForecast;
 
 impl Host {
@@ -16,8 +16,8 @@ impl Host {
     pub fn forecast_runs(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &VecDeque<InboundRequest>,
         forecast: &mut RunForecast,
     ) {
         let cost = context.environment.get_run_cost(&record.header().name);
@@ -34,15 +34,15 @@ impl Host {
             // The queued requests that will be held or are duplicates, by stream and predecessor.
             let mut skipped = BTreeMap::new();
             for _ in 0..step_limit {
-                let Some(delivery) = released.take().or_else(|| queued.next()) else { return };
-                let request = &delivery.forwarded.request;
+                let Some(inbound) = released.take().or_else(|| queued.next()) else { return };
+                let request = &inbound.forwarded.request;
                 if !forecast.try_charge_request(request) {
                     return;
                 }
                 let invocation = transaction.forecast_run(request, &mut ids);
                 if let Some(position) = request.get_stream_position() {
                     if invocation.is_none() {
-                        skipped.insert((position.stream, position.predecessor), delivery);
+                        skipped.insert((position.stream, position.predecessor), inbound);
                     } else {
                         released = skipped.remove(&(position.stream, Some(position.sequence)));
                     }

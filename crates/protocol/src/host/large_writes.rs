@@ -5,15 +5,15 @@
 
 use std::collections::VecDeque;
 
-use cellswarm_types::memory::{UNSYNCED_LOG_BYTES, reduce_ceiling};
+use cellswarm_types::memory::{UNSYNCED_LOG_BYTES, reduce_client_limit};
 use cellswarm_types::{RunOutcome, Timestamp, WorkClass};
 use smallvec::SmallVec;
 
 use super::Host;
 use super::execution::Job;
 use crate::context::Context;
-use crate::delivery::Delivery;
-use crate::record::Record;
+use crate::inbound_request::InboundRequest;
+use crate::record::ReplicaRecord;
 use crate::scheduler::LARGE_WRITE_RETRY_INTERVAL;
 
 /// A call with over [`MAX_SMALL_EFFECT_BYTES`] of effects waits while all cells together have this much.
@@ -23,25 +23,25 @@ pub(super) const MAX_SMALL_EFFECT_BYTES: usize = 16 << 10;
 /// A delta that the followers have committed stays in memory until the local log has it too.
 fn has_delta_memory(context: &Context) -> bool {
     context.node.uncommitted_delta_bytes.max(context.environment.count_unsynced_bytes())
-        < reduce_ceiling(MAX_NODE_UNCOMMITTED_BYTES, context.node.memory.is_under_pressure)
+        < reduce_client_limit(MAX_NODE_UNCOMMITTED_BYTES, context.node.memory.is_under_pressure)
 }
 
-fn has_link_room(context: &mut Context, record: &Record) -> bool {
+fn has_link_capacity(context: &mut Context, record: &ReplicaRecord) -> bool {
     let members = record.config().members.iter().copied();
     let backlogs: SmallVec<[usize; 7]> = members
         .filter(|&member| !context.has_failed(member) && !context.is_degraded(member))
         .map(|member| context.environment.count_transfer_bytes(member))
         .collect();
-    context.node.scheduler.large_writes.has_room(context.now, backlogs.into_iter())
+    context.node.scheduler.large_writes.has_capacity(context.now, backlogs.into_iter())
 }
 
 /// The ingress would only repeat a publish, and a refusal reorders its stream.
-fn is_refusable(call: &Delivery) -> bool {
+fn is_refusable(call: &InboundRequest) -> bool {
     call.get_class() > WorkClass::Committed
         && call.forwarded.request.get_stream_position().is_none()
 }
 
-fn would_miss_deadline(context: &Context, call: &Delivery) -> bool {
+fn would_miss_deadline(context: &Context, call: &InboundRequest) -> bool {
     context.node.scheduler.large_writes.would_miss_deadline(context.now, call.get_deadline())
         && is_refusable(call)
 }
@@ -52,7 +52,7 @@ impl Host {
     pub(super) fn refuse_late_calls(
         &mut self,
         context: &mut Context,
-        queue: &mut VecDeque<Delivery>,
+        queue: &mut VecDeque<InboundRequest>,
     ) -> Option<Timestamp> {
         while let Some(call) = queue.pop_front_if(|first| would_miss_deadline(context, first)) {
             call.refuse(context, self.admission.create_refusal_feedback(context.now));
@@ -67,12 +67,12 @@ impl Host {
     pub(super) fn delay_large_write(
         &mut self,
         context: &mut Context,
-        record: &Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
     ) -> Option<Timestamp> {
         if self.expected_delta_bytes == 0
             || self.deferred_job.is_some()
-            || queue.iter().any(|delivery| delivery.get_class() <= WorkClass::Committed)
+            || queue.iter().any(|inbound| inbound.get_class() <= WorkClass::Committed)
             || self.is_timer_due(context, record)
             || self.has_send_results()
         {
@@ -82,15 +82,15 @@ impl Host {
         if self.expected_delta_bytes == 0 {
             return Some(context.now);
         }
-        let (now, has_room) = (context.now, has_link_room(context, record));
-        if has_room && has_delta_memory(context) {
+        let (now, has_capacity) = (context.now, has_link_capacity(context, record));
+        if has_capacity && has_delta_memory(context) {
             let effect_bytes = self.expected_delta_bytes as usize;
             context.node.scheduler.large_writes.record_repetition(now, effect_bytes);
             return None;
         }
         let large_writes = &mut context.node.scheduler.large_writes;
         let refused = queue.pop_front_if(|first| {
-            !has_room
+            !has_capacity
                 && is_refusable(first)
                 && large_writes.try_refuse_call(now, first.received_at, first.get_deadline())
         });
@@ -105,7 +105,7 @@ impl Host {
     pub(super) fn try_admit_effects(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         job: &Job,
         outcome: &RunOutcome,
     ) -> bool {
@@ -117,7 +117,7 @@ impl Host {
         let is_admitted = match job {
             Job::Request(call) if !is_repetition && call.get_class() > WorkClass::Committed => {
                 has_delta_memory(context)
-                    && has_link_room(context, record)
+                    && has_link_capacity(context, record)
                     && !would_miss_deadline(context, call)
             }
             _ => true,

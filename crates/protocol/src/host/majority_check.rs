@@ -31,8 +31,8 @@ impl Host {
         job: &Job,
         outcome: &RunOutcome,
     ) -> bool {
-        let Job::Request(delivery) = job else { return true };
-        let request = &delivery.forwarded.request;
+        let Job::Request(inbound) = job else { return true };
+        let request = &inbound.forwarded.request;
         let has_expiry = match &request.operation {
             Operation::Send(send) => send.content.expiry.is_some(),
             _ => request.get_expiry().is_some(),
@@ -41,7 +41,7 @@ impl Host {
             return true;
         }
         if let Some(check) = &mut self.majority_check
-            && delivery.received_at <= check.started_at
+            && inbound.received_at <= check.started_at
             && context.now - *check.passed_at.get_or_insert(context.now) <= REUSE_DURATION
         {
             return true;

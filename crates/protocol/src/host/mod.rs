@@ -52,9 +52,9 @@ pub(crate) use sends::HostRequestKey;
 
 use crate::cell::SenderCache;
 use crate::context::Context;
-use crate::delivery::Delivery;
+use crate::inbound_request::InboundRequest;
 use crate::message::RegisterMessage;
-use crate::record::Record;
+use crate::record::ReplicaRecord;
 use crate::transitions::{Activation, ResignationReason};
 
 /// While a proposal is uncommitted, further changes are merged for this long.
@@ -144,7 +144,7 @@ impl Prefetch for Host {
 
 impl Host {
     /// `record` must hold the value `adopted`.
-    pub fn new(record: &Record, ballot: Ballot, adopted: ValueId) -> Self {
+    pub fn new(record: &ReplicaRecord, ballot: Ballot, adopted: ValueId) -> Self {
         Self {
             replication: Replication::new(record, ballot, adopted),
             message_count: 0,
@@ -186,8 +186,8 @@ impl Host {
     pub fn poll(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &mut VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &mut VecDeque<InboundRequest>,
     ) -> Option<Timestamp> {
         let now = context.now;
         self.handover.take_if(|handover| handover.ends_at <= now);
@@ -238,7 +238,7 @@ impl Host {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         rank: usize,
         response: RegisterMessage,
     ) {
@@ -299,7 +299,7 @@ impl Host {
     pub fn find_resignation_reason(
         &self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
     ) -> Option<ResignationReason> {
         if self.is_engine_unusable {
             return Some(ResignationReason::EngineUnusable);
@@ -307,7 +307,7 @@ impl Host {
         self.is_stalled(context, record).then_some(ResignationReason::NoMajority)
     }
 
-    fn is_stalled(&self, context: &mut Context, record: &Record) -> bool {
+    fn is_stalled(&self, context: &mut Context, record: &ReplicaRecord) -> bool {
         let waits = [self.replication.commit_waiting_since(), self.gate.confirm_waiting_since()];
         let Some(since) = waits.into_iter().flatten().min() else { return false };
         let members = &record.config().members;
@@ -321,7 +321,7 @@ impl Host {
     }
 
     /// Proposes the changes so far, if any, without waiting for the batch interval.
-    pub fn propose_changes(&mut self, context: &mut Context, record: &mut Record) {
+    pub fn propose_changes(&mut self, context: &mut Context, record: &mut ReplicaRecord) {
         if self.has_unproposed_changes() || self.replication.needs_write_back() {
             let status =
                 match self.pending_work.as_ref().filter(|_| record.get_next_config().is_none()) {
@@ -349,7 +349,12 @@ impl Host {
     }
 
     /// Proposes the current value as the last of its epoch.
-    pub fn propose_seal(&mut self, context: &mut Context, record: &mut Record, next: Config) {
+    pub fn propose_seal(
+        &mut self,
+        context: &mut Context,
+        record: &mut ReplicaRecord,
+        next: Config,
+    ) {
         self.propose_changes(context, record);
         let next_status = match record.header().status {
             ValueStatus::Idle => NextEpochStatus::Idle,
@@ -368,7 +373,7 @@ impl Host {
     pub fn propose_status(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
+        record: &mut ReplicaRecord,
         status: ValueStatus,
     ) {
         self.version += 1;
@@ -408,12 +413,12 @@ impl Host {
     }
 
     /// Returns every request that this host has taken and not answered.
-    pub fn into_deliveries(self) -> impl Iterator<Item = Delivery> {
+    pub fn into_requests(self) -> impl Iterator<Item = InboundRequest> {
         let running = self.deferred_job.and_then(|deferred| match deferred.job {
-            Job::Request(delivery) => Some(delivery),
+            Job::Request(inbound) => Some(inbound),
             Job::Timer(_) => None,
         });
-        self.gate.into_deliveries().chain(running).chain(self.reorder_buffer.into_deliveries())
+        self.gate.into_requests().chain(running).chain(self.reorder_buffer.into_requests())
     }
 
     pub fn is_idle(&self) -> bool {
@@ -427,7 +432,7 @@ impl Host {
     fn propose_when_due(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
+        record: &mut ReplicaRecord,
     ) -> Option<Timestamp> {
         let due_at = self.get_proposal_time(context, record);
         if due_at <= context.now {
@@ -436,7 +441,7 @@ impl Host {
         self.has_unproposed_changes().then_some(due_at)
     }
 
-    fn get_proposal_time(&self, context: &Context, record: &Record) -> Timestamp {
+    fn get_proposal_time(&self, context: &Context, record: &ReplicaRecord) -> Timestamp {
         let saves_bytes = context.node.is_link_saturated && self.gains_from_merging;
         if (self.replication.commit_waiting_since().is_none() || self.is_quiet) && !saves_bytes {
             context.now

@@ -23,7 +23,7 @@ use super::sends::{HostRequestKey, submit_host_request};
 use super::sink_window::SinkProgress;
 use crate::cell::backup_snapshot::get_backup_number;
 use crate::cell::outbox::{OutboxContent, OutboxKey, get_outbox_entry, list_outbox_keys};
-use crate::cell::send_cycles::{CycleRemedy, DetectedCycle, WaitState};
+use crate::cell::send_cycles::{CycleResolution, DetectedCycle, WaitState};
 use crate::context::Context;
 
 /// Above this count only the first send of each window starts,
@@ -89,8 +89,8 @@ impl OutboxSender {
         self.windows.get(&destination).map(|window| &window.wait_state)
     }
 
-    pub(super) fn find_remedy(&self, source: CellId) -> Option<CycleRemedy> {
-        self.windows.values().filter_map(|window| window.wait_state.get_remedy(source)).max()
+    pub(super) fn find_resolution(&self, source: CellId) -> Option<CycleResolution> {
+        self.windows.values().filter_map(|window| window.wait_state.get_resolution(source)).max()
     }
 
     /// True while the cell fails incoming sends to end a deadlock.
@@ -98,10 +98,10 @@ impl OutboxSender {
         self.windows.values().any(|window| window.wait_state.is_failing_sends())
     }
 
-    pub(super) fn start_remedies(&mut self, cycles: Vec<DetectedCycle>) {
-        for DetectedCycle { source, destination, remedy } in cycles {
+    pub(super) fn start_resolutions(&mut self, cycles: Vec<DetectedCycle>) {
+        for DetectedCycle { source, destination, resolution } in cycles {
             if let Some(window) = self.windows.get_mut(&destination) {
-                window.wait_state.start_remedy(source, remedy);
+                window.wait_state.start_resolution(source, resolution);
             }
         }
     }
@@ -246,7 +246,7 @@ impl OutboxSender {
         (self.scanned_version, self.next_scan_at) = (source.committed, None);
         self.update_waited_durations(context.now, source);
         self.drop_removed_sends(source);
-        self.end_remedies(source);
+        self.end_resolutions(source);
         // A later host would see the expired sends again, so no other may take their position yet.
         if self.expired_keys.is_empty()
             && self.expiry_version.is_none_or(|version| source.is_committed(version))
@@ -303,9 +303,9 @@ impl OutboxSender {
         });
     }
 
-    fn end_remedies(&mut self, source: Source) {
+    fn end_resolutions(&mut self, source: Source) {
         let windows =
-            self.windows.iter_mut().filter(|(_, window)| window.wait_state.has_remedies());
+            self.windows.iter_mut().filter(|(_, window)| window.wait_state.has_resolutions());
         let mut states: BTreeMap<_, _> = windows
             .map(|(&destination, window)| (destination, (&mut window.wait_state, 0)))
             .collect();

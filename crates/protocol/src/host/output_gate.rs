@@ -20,9 +20,9 @@ use smallvec::{SmallVec, smallvec};
 use super::fan_in::FanIn;
 use super::replication::Replication;
 use crate::context::Context;
-use crate::delivery::Delivery;
+use crate::inbound_request::InboundRequest;
 use crate::message::{RegisterMessage, ReplyStatus};
-use crate::record::{Record, get_quorum_value};
+use crate::record::{ReplicaRecord, get_quorum_value};
 
 const CONFIRM_RETRY_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -30,7 +30,7 @@ struct WithheldAnswer {
     version: Version,
     /// 0 for an answer that needs no confirmation.
     read_round: u64,
-    delivery: Delivery,
+    inbound: InboundRequest,
     result: CellResult,
 }
 
@@ -43,8 +43,8 @@ impl WithheldAnswer {
 }
 
 /// A collision would only skip the confirmation of another stored reply, which is committed too.
-fn compute_fingerprint(delivery: &Delivery) -> u64 {
-    FxBuildHasher.hash_one(delivery.get_key())
+fn compute_fingerprint(inbound: &InboundRequest) -> u64 {
+    FxBuildHasher.hash_one(inbound.get_key())
 }
 
 pub(crate) struct OutputGate {
@@ -67,8 +67,8 @@ impl Prefetch for OutputGate {
         let Some(answer) = self.writes.front().or(self.reads.front()) else { return };
         match depth {
             1 => prefetch_memory(answer),
-            2 => prefetch_memory(&*answer.delivery.forwarded),
-            _ => prefetch_memory(answer.delivery.forwarded.request.cell.as_str()),
+            2 => prefetch_memory(&*answer.inbound.forwarded),
+            _ => prefetch_memory(answer.inbound.forwarded.request.cell.as_str()),
         }
     }
 }
@@ -102,26 +102,31 @@ impl OutputGate {
     }
 
     /// Withholds the answer to a request that created `version`.
-    pub fn withhold_write(&mut self, mut delivery: Delivery, version: Version, result: CellResult) {
-        delivery.forwarded.was_proposed = true;
-        crate::request_trace::trace_request("executed", &delivery.forwarded.request);
-        let answer = WithheldAnswer { version, read_round: 0, delivery, result };
+    pub fn withhold_write(
+        &mut self,
+        mut inbound: InboundRequest,
+        version: Version,
+        result: CellResult,
+    ) {
+        inbound.forwarded.was_proposed = true;
+        crate::request_trace::trace_request("executed", &inbound.forwarded.request);
+        let answer = WithheldAnswer { version, read_round: 0, inbound, result };
         self.byte_count += answer.count_bytes();
         self.writes.push_back(answer);
     }
 
     /// Withholds the answer to a request that saw `version` and changed nothing.
-    pub fn withhold_read(&mut self, delivery: Delivery, version: Version, result: CellResult) {
+    pub fn withhold_read(&mut self, inbound: InboundRequest, version: Version, result: CellResult) {
         let is_stored = result
             .as_ref()
             .map_or_else(|error| error.is_duplicate, |response| response.is_duplicate);
         // The rounds of `reads` never decrease.
         let is_repetition = is_stored
             && self.reads.is_empty()
-            && self.answered_request == compute_fingerprint(&delivery);
+            && self.answered_request == compute_fingerprint(&inbound);
         let is_exempt = is_repetition || is_mutation_active("read_without_quorum");
         let read_round = if is_exempt { 0 } else { self.get_next_round() };
-        let answer = WithheldAnswer { version, read_round, delivery, result };
+        let answer = WithheldAnswer { version, read_round, inbound, result };
         self.byte_count += answer.count_bytes();
         self.reads.push_back(answer);
     }
@@ -144,7 +149,7 @@ impl OutputGate {
         read_round <= self.confirmed_round
     }
 
-    pub fn handle_confirmed(&mut self, record: &Record, rank: usize, read_round: u64) {
+    pub fn handle_confirmed(&mut self, record: &ReplicaRecord, rank: usize, read_round: u64) {
         self.member_rounds[rank] = self.member_rounds[rank].max(read_round);
         let confirmed_round =
             get_quorum_value(self.member_rounds.iter().copied(), record.config().quorum_size());
@@ -168,13 +173,10 @@ impl OutputGate {
                 Some(answer.version) <= committed && answer.read_round <= self.confirmed_round
             }) {
                 self.byte_count -= answer.count_bytes();
-                crate::request_trace::trace_request(
-                    "committed",
-                    &answer.delivery.forwarded.request,
-                );
-                self.answered_request = compute_fingerprint(&answer.delivery);
-                answer.delivery.feedback.proxy = fan_in.assign_proxy(answer.delivery.get_ingress());
-                answer.delivery.reply(context, ReplyStatus::Completed(answer.result));
+                crate::request_trace::trace_request("committed", &answer.inbound.forwarded.request);
+                self.answered_request = compute_fingerprint(&answer.inbound);
+                answer.inbound.feedback.proxy = fan_in.assign_proxy(answer.inbound.get_ingress());
+                answer.inbound.reply(context, ReplyStatus::Completed(answer.result));
             }
         }
     }
@@ -186,7 +188,7 @@ impl OutputGate {
     pub fn confirm_reads(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         replication: &Replication,
     ) -> Option<Timestamp> {
         let last_round = self.reads.back().map(|read| read.read_round);
@@ -230,7 +232,7 @@ impl OutputGate {
     }
 
     /// Discards the answers and returns their requests.
-    pub fn into_deliveries(self) -> impl Iterator<Item = Delivery> {
-        self.writes.into_iter().chain(self.reads).map(|answer| answer.delivery)
+    pub fn into_requests(self) -> impl Iterator<Item = InboundRequest> {
+        self.writes.into_iter().chain(self.reads).map(|answer| answer.inbound)
     }
 }

@@ -7,7 +7,7 @@ use super::{Host, PendingWork};
 use crate::cell::timers::TimerQueue;
 use crate::context::Context;
 use crate::packing::PackedTimers;
-use crate::record::{Record, VoteSet};
+use crate::record::{ReplicaRecord, VoteSet};
 
 impl Host {
     /// If the host has no work except distant timers, and expects no answer, returns the members that lack its last value.
@@ -47,7 +47,7 @@ impl Host {
 
     /// Reverses [`Self::describe_idle_state`]. `read_round` must be at least [`Self::get_read_round`].
     /// Otherwise a late confirmation of an earlier read would count for a new one.
-    pub fn resume(record: &Record, lagging_ranks: VoteSet, read_round: u64) -> Self {
+    pub fn resume(record: &ReplicaRecord, lagging_ranks: VoteSet, read_round: u64) -> Self {
         let (name, accepted) = (&record.header().name, record.header().accepted);
         let mut host = Self::new(record, accepted.ballot, accepted);
         let has_timers = record.header().status == ValueStatus::PendingWork;

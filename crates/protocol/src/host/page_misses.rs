@@ -6,8 +6,8 @@ use cellswarm_types::{KeyRange, Operation, RunOutcome, Section, Table};
 
 use super::Host;
 use crate::context::Context;
-use crate::delivery::Delivery;
-use crate::record::Record;
+use crate::inbound_request::InboundRequest;
+use crate::record::ReplicaRecord;
 
 /// After this many misses, a job gets the whole state. So no job runs more than a few times.
 const MAX_MISS_COUNT: u8 = 3;
@@ -51,7 +51,7 @@ impl Host {
     pub(super) fn detect_miss(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         outcome: &RunOutcome,
     ) -> bool {
         let miss = match &outcome.miss {
@@ -74,10 +74,10 @@ impl Host {
     pub(super) fn load_required_pages(
         &self,
         context: &mut Context,
-        record: &mut Record,
-        queue: &VecDeque<Delivery>,
+        record: &mut ReplicaRecord,
+        queue: &VecDeque<InboundRequest>,
     ) -> bool {
-        let operation = queue.front().map(|delivery| &delivery.forwarded.request.operation);
+        let operation = queue.front().map(|inbound| &inbound.forwarded.request.operation);
         let keys = match &self.page_misses {
             _ if self.deferred_job.is_some() => return true,
             _ if operation.is_some_and(needs_whole_state) => &KeyRange::ALL,

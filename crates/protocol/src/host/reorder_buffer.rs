@@ -12,7 +12,7 @@ use std::time::Duration;
 use cellswarm_types::{StreamId, StreamPosition, Timestamp};
 
 use crate::context::Context;
-use crate::delivery::Delivery;
+use crate::inbound_request::InboundRequest;
 use crate::message::ReplyStatus;
 
 /// A stream whose gap stays open for this long gives its requests back to the ingress, because
@@ -23,7 +23,7 @@ const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(30);
 
 struct HeldStream {
     /// Each request with its predecessor, by sequence. It is not empty.
-    requests: BTreeMap<u64, (u64, Delivery)>,
+    requests: BTreeMap<u64, (u64, InboundRequest)>,
     expires_at: Timestamp,
     next_report_at: Timestamp,
 }
@@ -37,8 +37,13 @@ impl ReorderBuffer {
     }
 
     /// `last_sequence` is the highest sequence of the request's stream that the cell has handled.
-    pub fn hold_request(&mut self, context: &mut Context, delivery: Delivery, last_sequence: u64) {
-        let position = delivery.forwarded.request.get_stream_position();
+    pub fn hold_request(
+        &mut self,
+        context: &mut Context,
+        inbound: InboundRequest,
+        last_sequence: u64,
+    ) {
+        let position = inbound.forwarded.request.get_stream_position();
         let Some(StreamPosition { stream, sequence, predecessor: Some(predecessor) }) = position
         else {
             unreachable!("only a request with a predecessor waits for one");
@@ -52,9 +57,9 @@ impl ReorderBuffer {
         let previous = held.requests.range(..sequence).next_back();
         let previous_sequence = previous.map_or(last_sequence, |(&sequence, _)| sequence);
         if previous.is_none() || previous_sequence < predecessor {
-            delivery.report_status(context, ReplyStatus::Gap { last_sequence: previous_sequence });
+            inbound.report_status(context, ReplyStatus::Gap { last_sequence: previous_sequence });
         }
-        if let Some((_, replaced)) = held.requests.insert(sequence, (predecessor, delivery)) {
+        if let Some((_, replaced)) = held.requests.insert(sequence, (predecessor, inbound)) {
             replaced.reply(context, ReplyStatus::Pending);
         }
         if let Some((_, first)) =
@@ -66,11 +71,11 @@ impl ReorderBuffer {
     }
 
     /// Returns the first request that `position` would release.
-    pub fn find_successor(&self, position: StreamPosition) -> Option<&Delivery> {
+    pub fn find_successor(&self, position: StreamPosition) -> Option<&InboundRequest> {
         let requests = &self.0.get(&position.stream)?.requests;
-        let (_, (predecessor, delivery)) =
+        let (_, (predecessor, inbound)) =
             requests.range(position.sequence.checked_add(1)?..).next()?;
-        (*predecessor <= position.sequence).then_some(delivery)
+        (*predecessor <= position.sequence).then_some(inbound)
     }
 
     /// Moves the requests that follow `position` without a gap to the front of `queue`.
@@ -78,7 +83,7 @@ impl ReorderBuffer {
         &mut self,
         now: Timestamp,
         position: StreamPosition,
-        queue: &mut VecDeque<Delivery>,
+        queue: &mut VecDeque<InboundRequest>,
     ) {
         let Some(held) = self.0.get_mut(&position.stream) else { return };
         let (mut last_sequence, mut released) = (position.sequence, Vec::new());
@@ -93,11 +98,11 @@ impl ReorderBuffer {
         if held.requests.is_empty() {
             self.0.remove(&position.stream);
         }
-        for mut delivery in released.into_iter().rev() {
+        for mut inbound in released.into_iter().rev() {
             // The wait for a predecessor is no sign of congestion.
-            delivery.forwarded.timeout_ms = (delivery.get_deadline() - now).as_millis() as u32;
-            delivery.received_at = now;
-            queue.push_front(delivery);
+            inbound.forwarded.timeout_ms = (inbound.get_deadline() - now).as_millis() as u32;
+            inbound.received_at = now;
+            queue.push_front(inbound);
         }
     }
 
@@ -105,8 +110,8 @@ impl ReorderBuffer {
     pub fn expire_streams(&mut self, context: &mut Context) -> Option<Timestamp> {
         let now = context.now;
         for (_, held) in self.0.extract_if(.., |_, held| held.expires_at <= now) {
-            for (_, delivery) in held.requests.into_values() {
-                delivery.reply(context, ReplyStatus::Pending);
+            for (_, inbound) in held.requests.into_values() {
+                inbound.reply(context, ReplyStatus::Pending);
             }
         }
         if self.0.is_empty() {
@@ -116,8 +121,8 @@ impl ReorderBuffer {
         self.0.values().map(|held| held.expires_at).min()
     }
 
-    pub fn into_deliveries(self) -> impl Iterator<Item = Delivery> {
+    pub fn into_requests(self) -> impl Iterator<Item = InboundRequest> {
         let requests = self.0.into_values().flat_map(|held| held.requests.into_values());
-        requests.map(|(_, delivery)| delivery)
+        requests.map(|(_, inbound)| inbound)
     }
 }

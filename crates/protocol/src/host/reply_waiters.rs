@@ -11,7 +11,7 @@ use cellswarm_types::{CellError, CellResult, MAX_PENDING_REPLIES, MessageId, Tim
 use super::Host;
 use crate::cell::{Answer, FinishedCall};
 use crate::context::Context;
-use crate::delivery::{Delivery, DeliveryKey};
+use crate::inbound_request::{InboundKey, InboundRequest};
 use crate::message::{Feedback, ForwardedReply, Message, ReplyStatus, ReturnPath};
 
 /// Each call, and a hedge of it.
@@ -19,7 +19,7 @@ const MAX_WAITER_COUNT: usize = 2 * MAX_PENDING_REPLIES;
 
 struct Waiter {
     message_id: MessageId,
-    key: DeliveryKey,
+    key: InboundKey,
     deadline: Timestamp,
     is_duplicate: bool,
     /// With the version that stores it.
@@ -30,15 +30,15 @@ struct Waiter {
 pub(super) struct ReplyWaiters(Vec<Waiter>);
 
 impl Host {
-    /// `answer` tells `delivery` that its reply is pending.
+    /// `answer` tells `inbound` that its reply is pending.
     pub(super) fn add_reply_waiter(
         &mut self,
         now: Timestamp,
-        delivery: &Delivery,
+        inbound: &InboundRequest,
         answer: &CellError,
     ) {
-        let Some(message_id) = delivery.forwarded.request.message_id else { return };
-        let (key, deadline) = (delivery.get_key(), delivery.get_deadline());
+        let Some(message_id) = inbound.forwarded.request.message_id else { return };
+        let (key, deadline) = (inbound.get_key(), inbound.get_deadline());
         let ReplyWaiters(waiters) = &mut **self.reply_waiters.get_or_insert_default();
         waiters.retain(|waiter| waiter.key != key && waiter.deadline > now);
         if waiters.len() < MAX_WAITER_COUNT {

@@ -16,7 +16,7 @@ use crate::cell::outbox::OutboxKey;
 use crate::context::Context;
 use crate::ingress::{Caller, Submission};
 use crate::message::Origin;
-use crate::record::Record;
+use crate::record::ReplicaRecord;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -85,7 +85,7 @@ impl Host {
             || self.inbox.as_ref().is_some_and(|inbox| !inbox.answers.is_empty())
     }
 
-    pub(super) fn apply_send_result(&mut self, context: &mut Context, record: &mut Record) {
+    pub(super) fn apply_send_result(&mut self, context: &mut Context, record: &mut ReplicaRecord) {
         if let Some(outbox) = &mut self.outbox
             && let Some((key, SendOutcome { result, backup })) =
                 outbox.take_outcome(self.version + 1)
@@ -116,7 +116,7 @@ impl Host {
     pub(super) fn submit_sends(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
+        record: &mut ReplicaRecord,
     ) -> Option<Timestamp> {
         if !self.pending_work.as_ref().is_some_and(|work| work.has_sends) {
             return None;
@@ -140,7 +140,7 @@ impl Host {
     pub(super) fn query_sources(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
+        record: &mut ReplicaRecord,
     ) -> Option<Timestamp> {
         if !self.may_need_inbox_eviction {
             return None;

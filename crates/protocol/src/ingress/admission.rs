@@ -24,7 +24,7 @@ use super::shedding::{LoadShedder, OfferedCall};
 use super::window::Window;
 use super::{Caller, Ingress, OverloadPolicy, PendingRequest, Stage};
 use crate::context::{Context, Schedule};
-use crate::delivery::{create_overload_error, get_request_cost};
+use crate::inbound_request::{create_overload_error, get_request_cost};
 use crate::replica_table::ReplicaTable;
 use crate::scheduler::UsageTracker;
 
@@ -126,7 +126,7 @@ impl Admission {
     }
 
     /// True if the cell of `call` can wait beside `other_cell_count` further ones, or displace one.
-    pub fn has_room_for_cell(&self, call: OfferedCall, other_cell_count: usize) -> bool {
+    pub fn has_capacity_for_cell(&self, call: OfferedCall, other_cell_count: usize) -> bool {
         let ready_cells = &self.ready_cells[WorkClass::New as usize];
         ready_cells.len() + other_cell_count < self.get_max_cell_count()
             || ready_cells.last().is_none_or(|&((last_rank, _), _)| {
@@ -254,19 +254,19 @@ impl Ingress {
         counter: u64,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        let has_room_for_backlog = self.has_room_for_backlog(context, pending)
+        let has_capacity_for_backlog = self.has_capacity_for_backlog(context, pending)
             || self.has_reserve_in_backlog(context, replicas, pending.cell);
         let call = OfferedCall { cell: pending.cell, sender: pending.sender };
-        let needs_room = match pending.submission.caller {
+        let needs_capacity = match pending.submission.caller {
             Caller::Client(_, OverloadPolicy::Refuse) => true,
-            Caller::Client(_, OverloadPolicy::Screened) => {
-                self.is_exempt_from_screening(context, replicas, call.cell)
+            Caller::Client(_, OverloadPolicy::Prechecked) => {
+                self.is_exempt_from_precheck(context, replicas, call.cell)
             }
             _ => false,
         };
         if pending.class == WorkClass::New
-            && needs_room
-            && !self.has_room_for_call(context, replicas, call)
+            && needs_capacity
+            && !self.has_capacity_for_call(context, replicas, call)
         {
             return self.refuse_request(context, replicas, counter);
         }
@@ -293,7 +293,7 @@ impl Ingress {
             flow.record_release(now, false);
             return self.release_request(context, replicas, counter, false);
         }
-        if flow.is_stalled() && !has_room_for_backlog {
+        if flow.is_stalled() && !has_capacity_for_backlog {
             return self.refuse_request(context, replicas, counter);
         }
         let cost = admission.usage.assign_rank_cost(cell, cost);

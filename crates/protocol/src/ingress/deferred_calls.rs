@@ -14,7 +14,7 @@ use cellswarm_types::{CellError, ErrorCode, Response};
 use super::routing::get_progress_timeout;
 use super::{Ingress, PendingRequest, Stage};
 use crate::context::Context;
-use crate::delivery::get_request_cost;
+use crate::inbound_request::get_request_cost;
 use crate::replica_table::ReplicaTable;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);

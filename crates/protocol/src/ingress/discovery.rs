@@ -18,7 +18,7 @@ use super::{Caller, Ingress, Stage, Submission};
 use crate::cell::directory::Creation;
 use crate::cell::directory::LookupResult::{Absent, Present};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
-use crate::delivery::compute_max_run_delay;
+use crate::inbound_request::compute_max_run_delay;
 use crate::message::{Message, Origin};
 use crate::replica_table::ReplicaTable;
 

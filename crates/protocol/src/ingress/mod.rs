@@ -29,7 +29,7 @@ use ordering::StreamIndex;
 use route_cache::RouteCache;
 use routing::LatencyEstimator;
 use rustc_hash::FxHashMap;
-pub use shedding::{OfferedCall, Screening};
+pub use shedding::{OfferedCall, Precheck};
 use smallvec::SmallVec;
 use suspension::SuspendedRequests;
 pub use suspension::create_no_majority_error;
@@ -37,8 +37,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cell::directory::Creation;
 use crate::context::{Context, Schedule};
-use crate::delivery::{classify_request, create_overload_error, get_request_bytes};
 use crate::host::HostRequestKey;
+use crate::inbound_request::{classify_request, create_overload_error, get_request_bytes};
 use crate::message::Origin;
 use crate::replica_table::ReplicaTable;
 use crate::scheduler::RequestMemory;
@@ -52,8 +52,8 @@ const COUNTER_BITS: u32 = 44;
 pub enum OverloadPolicy {
     /// It fails quickly with `overloaded`.
     Refuse,
-    /// Like `Refuse`, for a call that a [`Screening`] has just accepted.
-    Screened,
+    /// Like `Refuse`, for a call that a [`Precheck`] has just accepted.
+    Prechecked,
     /// It waits for up to half of its timeout, in order with its sender's other requests to the
     /// cell. For a caller that limits its own requests, and so passes the delay on to its client.
     Wait,
@@ -140,7 +140,7 @@ struct PendingRequest {
 impl PendingRequest {
     fn get_policy(&self) -> OverloadPolicy {
         match self.submission.caller {
-            Caller::Client(_, OverloadPolicy::Refuse | OverloadPolicy::Screened) => {
+            Caller::Client(_, OverloadPolicy::Refuse | OverloadPolicy::Prechecked) => {
                 OverloadPolicy::Refuse
             }
             _ => OverloadPolicy::Wait,

@@ -16,7 +16,7 @@ use cellswarm_types::{
 
 use super::{Caller, Ingress, PendingRequest, Stage};
 use crate::context::Context;
-use crate::delivery::{create_overload_error, get_request_cost};
+use crate::inbound_request::{create_overload_error, get_request_cost};
 use crate::message::{
     ForwardedReply, ForwardedRequest, Message, Origin, ReplyStatus, RequestNumber, ReturnPath,
 };
@@ -58,7 +58,7 @@ impl LatencyEstimator {
     ///
     /// It grows with the request's age and with the round trips of pings, which limits the copies of
     /// a slow request. Those round trips are a part of the measured latency, so if the node
-    /// [`can_afford_copies`], they lengthen the first wait only as far as answers are late too.
+    /// [`has_capacity_for_copies`], they lengthen the first wait only as far as answers are late too.
     fn get_timeout(
         &self,
         context: &Context,
@@ -68,7 +68,7 @@ impl LatencyEstimator {
         let (peers, latency) = (&context.node.peers, self.get_max_latency());
         let base = latency.max(pending.get_age(context.now) / 4).min(MAX_RETRANSMISSION_TIMEOUT);
         let timeout = context.scale_request_timeout(peer, base);
-        if !can_afford_copies(context) {
+        if !has_capacity_for_copies(context) {
             return timeout;
         }
         let max_timeout = match pending.open_copy_count {
@@ -82,7 +82,7 @@ impl LatencyEstimator {
 
 /// False in a lasting saturation, which copies would feed. That after an outage ends by itself, and a
 /// lost packet must then not cost seconds. See journal/heals-and-blackouts.md.
-fn can_afford_copies(context: &Context) -> bool {
+fn has_capacity_for_copies(context: &Context) -> bool {
     context.environment.get_utilization() < MAX_EARLY_COPY_UTILIZATION
         || context.node.peers.is_recovering(context.now)
 }
@@ -263,7 +263,7 @@ impl Ingress {
             let peers = &context.node.peers;
             // One slow pong starts the pause, so it would make a lost packet cost up to a second.
             let skips_pause = peers.is_recovering(now)
-                || pending.open_copy_count == 1 && can_afford_copies(context);
+                || pending.open_copy_count == 1 && has_capacity_for_copies(context);
             if !skips_pause
                 && let Some(time) =
                     pending.destination.and_then(|peer| peers.get_congestion_end(peer, now))
@@ -387,7 +387,7 @@ impl Ingress {
         mut result: CellResult,
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
-        let is_only_delivery = pending.open_copy_count == 0;
+        let is_only_copy = pending.open_copy_count == 0;
         // After an outage, the backlog of other ingresses puts even a quiet cell above its share.
         let is_refusal_brief = context.node.peers.is_recovering(context.now)
             && pending.submission.deadline - context.now > 2 * BUSY_HOST_DELAY
@@ -412,8 +412,7 @@ impl Ingress {
             }
             // Another copy may take effect, so `overloaded` would be untrue.
             Err(error)
-                if error.code == ErrorCode::Overloaded
-                    && (!is_only_delivery || is_refusal_brief) =>
+                if error.code == ErrorCode::Overloaded && (!is_only_copy || is_refusal_brief) =>
             {
                 pending.resend_at = context.now + BUSY_HOST_DELAY;
                 pending.progress_deadline =
@@ -433,9 +432,7 @@ impl Ingress {
                     self.replacement_sender = Some(SenderId(context.draw_random()));
                 }
                 // `sequence_expired` tells the client that this attempt had no effect.
-                if error.code == ErrorCode::SequenceExpired
-                    && (has_assigned_id || !is_only_delivery)
-                {
+                if error.code == ErrorCode::SequenceExpired && (has_assigned_id || !is_only_copy) {
                     *error = ErrorCode::Unavailable
                         .with_message(format!("the outcome is unknown: {}", error.message));
                 }

@@ -1,7 +1,7 @@
 //! Decides on its arrival whether a call would wait for too long, and must be refused.
 //!
 //! The decision needs only the cell and the sender. A connection with a flood therefore has its calls
-//! *screened* before it parses, authorizes and submits them. See journal/load-shedding.md.
+//! *prechecked* before it parses, authorizes and submits them. See journal/load-shedding.md.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::flow::Flow;
 use super::{Ingress, OverloadPolicy};
 use crate::context::Context;
-use crate::delivery::create_overload_error;
+use crate::inbound_request::create_overload_error;
 use crate::replica_table::ReplicaTable;
 
 /// A call with [`OverloadPolicy::Refuse`] that has not joined a queue yet.
@@ -28,7 +28,7 @@ pub struct OfferedCall {
 
 /// Which of a list of [`OfferedCall`]s to submit.
 #[derive(Debug)]
-pub struct Screening {
+pub struct Precheck {
     /// One entry per call.
     pub is_accepted: Vec<bool>,
     /// The answer to each other call.
@@ -46,8 +46,8 @@ pub(super) struct LoadShedder {
     answer_counts: [usize; 2],
     period_end: Timestamp,
     /// The calls that were accepted in this turn, and that their connections have yet to submit.
-    screened_counts: FxHashMap<CellId, usize>,
-    screened_total: usize,
+    prechecked_counts: FxHashMap<CellId, usize>,
+    prechecked_total: usize,
 }
 
 impl LoadShedder {
@@ -76,7 +76,7 @@ impl LoadShedder {
         } else if !self.is_shedding() || now - self.last_busy_at >= MIN_IDLE_DURATION {
             self.busy_since = None;
         }
-        (self.screened_counts, self.screened_total) = Default::default();
+        (self.prechecked_counts, self.prechecked_total) = Default::default();
     }
 
     fn get_busy_duration(&self) -> Duration {
@@ -89,40 +89,40 @@ impl LoadShedder {
 }
 
 impl Ingress {
-    pub fn screen_calls(
+    pub fn precheck_calls(
         &mut self,
         context: &mut Context,
         replicas: &ReplicaTable,
         calls: &[OfferedCall],
-    ) -> Screening {
+    ) -> Precheck {
         let mut refused_cell = None;
         let is_accepted = Vec::from_iter(calls.iter().map(|&call| {
-            if self.is_exempt_from_screening(context, replicas, call.cell) {
+            if self.is_exempt_from_precheck(context, replicas, call.cell) {
                 return true;
             }
-            let has_room = self.has_room_for_call(context, replicas, call);
-            if has_room {
+            let has_capacity = self.has_capacity_for_call(context, replicas, call);
+            if has_capacity {
                 let shedder = &mut self.admission.shedder;
-                *shedder.screened_counts.entry(call.cell).or_default() += 1;
-                shedder.screened_total += 1;
+                *shedder.prechecked_counts.entry(call.cell).or_default() += 1;
+                shedder.prechecked_total += 1;
             } else {
                 refused_cell = Some(call.cell);
                 self.admission.record_refusal(call.cell);
                 context.node.statistics.overloaded_total += 1;
             }
-            has_room
+            has_capacity
         }));
         let retry_delay =
             refused_cell.map(|cell| self.admission.compute_retry_delay(context.now, cell));
-        Screening {
+        Precheck {
             is_accepted,
             refusal: create_overload_error(retry_delay.unwrap_or_default()),
             is_node_saturated: self.is_shedding(),
         }
     }
 
-    /// A screening refuses only with `overloaded`, so admission decides on a call without a majority.
-    pub(super) fn is_exempt_from_screening(
+    /// A precheck refuses only with `overloaded`, so admission decides on a call without a majority.
+    pub(super) fn is_exempt_from_precheck(
         &self,
         context: &Context,
         replicas: &ReplicaTable,
@@ -133,7 +133,7 @@ impl Ingress {
             && self.lacks_majority(context, replicas, cell)
     }
 
-    pub(super) fn has_room_for_call(
+    pub(super) fn has_capacity_for_call(
         &self,
         context: &Context,
         replicas: &ReplicaTable,
@@ -149,7 +149,7 @@ impl Ingress {
             .and_then(|queue| queue.front())
             .is_some_and(|first| context.now - first.arrived_at > max_wait);
         if is_stalled
-            && !self.has_room_in_backlog(context, OverloadPolicy::Refuse, 0)
+            && !self.has_capacity_in_backlog(context, OverloadPolicy::Refuse, 0)
             && !self.has_reserve_in_backlog(context, replicas, call.cell)
         {
             return false;
@@ -159,13 +159,13 @@ impl Ingress {
             return false;
         }
         let call_count = queue.map_or(0, |queue| queue.len())
-            + shedder.screened_counts.get(&call.cell).unwrap_or(&0);
+            + shedder.prechecked_counts.get(&call.cell).unwrap_or(&0);
         if call_count == 0 {
-            return admission.has_room_for_cell(call, shedder.screened_counts.len());
+            return admission.has_capacity_for_cell(call, shedder.prechecked_counts.len());
         }
         // Overload leaves no spare capacity for the backlog of an outage.
         !is_stalled
-            && (admission.count_waiting_calls() + shedder.screened_total
+            && (admission.count_waiting_calls() + shedder.prechecked_total
                 < shedder.get_max_call_count()
                 || call_count < RESERVED_CALLS_PER_CELL && !admission.is_above_share(call.cell))
     }

@@ -14,7 +14,7 @@ use cellswarm_types::flow_control::{
     NO_MAJORITY_RETRY_DELAY_MS, RESERVED_BACKLOG_PER_CELL, RESUMPTION_TIMEOUT,
     SUBSCRIPTION_READ_USAGE, SUSPENSION_CHECK_INTERVAL,
 };
-use cellswarm_types::memory::{NEW_REQUEST_BYTES, reduce_ceiling};
+use cellswarm_types::memory::{NEW_REQUEST_BYTES, reduce_client_limit};
 use cellswarm_types::{CellError, CellId, ErrorCode, ReplicaId, ReplicaSet, Timestamp, WorkClass};
 
 use super::{Ingress, OverloadPolicy, PendingRequest};
@@ -129,9 +129,13 @@ impl Ingress {
 
     /// True if `pending` may wait for a cell that does not answer. Such requests must leave memory
     /// to other cells, and also half of the requests that a binary connection can have in flight.
-    pub(super) fn has_room_for_backlog(&self, context: &Context, pending: &PendingRequest) -> bool {
+    pub(super) fn has_capacity_for_backlog(
+        &self,
+        context: &Context,
+        pending: &PendingRequest,
+    ) -> bool {
         pending.class != WorkClass::New
-            || self.has_room_in_backlog(context, pending.get_policy(), pending.memory_bytes)
+            || self.has_capacity_in_backlog(context, pending.get_policy(), pending.memory_bytes)
     }
 
     /// True if `class` is committed work, and may not wait for a cell without a majority. Its caller
@@ -157,14 +161,15 @@ impl Ingress {
     }
 
     /// `own_bytes` is the memory that the request has already taken.
-    pub(super) fn has_room_in_backlog(
+    pub(super) fn has_capacity_in_backlog(
         &self,
         context: &Context,
         policy: OverloadPolicy,
         own_bytes: usize,
     ) -> bool {
         let divisor = if policy == OverloadPolicy::Refuse { 4 } else { 2 };
-        let max_bytes = reduce_ceiling(NEW_REQUEST_BYTES, context.node.memory.is_under_pressure);
+        let max_bytes =
+            reduce_client_limit(NEW_REQUEST_BYTES, context.node.memory.is_under_pressure);
         self.memory.count_new_bytes() < max_bytes / divisor + own_bytes
     }
 
@@ -177,7 +182,7 @@ impl Ingress {
         members: ReplicaSet,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
-        if !self.has_room_for_backlog(context, pending)
+        if !self.has_capacity_for_backlog(context, pending)
             || pending.memory_bytes > 0 && self.is_committed_backlog_full(pending.class)
         {
             let error = match pending.open_copy_count {

@@ -52,7 +52,7 @@ impl CongestionSample {
     }
 }
 
-/// Sizes are in the units of [`crate::delivery::get_request_cost`].
+/// Sizes are in the units of [`crate::inbound_request::get_request_cost`].
 pub(super) struct Window {
     size: u32,
     pub in_flight_cost: u32,

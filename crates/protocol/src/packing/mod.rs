@@ -117,7 +117,7 @@ impl PackedReplica {
                     |(rank, member)| lagging_ranks.contains(rank) && context.is_alive(member);
                 !self.is_on_target
                     || members.clone().enumerate().any(is_lagging)
-                    || members.find(|&member| context.is_willing_to_host(member))
+                    || members.find(|&member| context.accepts_cells(member))
                         != Some(context.local_replica())
             }
         }
@@ -131,8 +131,7 @@ impl PackedReplica {
             && self.promised == self.accepted.ballot
             && host != context.local_replica()
             && !context.is_down(host)
-            && (context.is_willing_to_host(host)
-                || context.get_status(host) == PeerStatus::Draining)
+            && (context.accepts_cells(host) || context.get_status(host) == PeerStatus::Draining)
     }
 }
 

@@ -19,7 +19,7 @@ pub use upstream::RequestBatch;
 use upstream::Upstream;
 
 use crate::context::Context;
-use crate::delivery::Delivery;
+use crate::inbound_request::InboundRequest;
 use crate::message::{ForwardedReply, ReplyStatus};
 use crate::replica::Replica;
 use crate::replica_table::ReplicaTable;
@@ -42,18 +42,18 @@ struct Proxy {
 pub(crate) struct Proxies(BTreeMap<CellId, Box<Proxy>>);
 
 impl Proxies {
-    pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
-        let proxy = self.0.entry(delivery.forwarded.request.cell.id()).or_default();
+    pub fn handle_request(&mut self, context: &mut Context, inbound: InboundRequest) {
+        let proxy = self.0.entry(inbound.forwarded.request.cell.id()).or_default();
         proxy.last_request_at = context.now;
         let upstream = proxy.upstream.as_ref();
         if let Some(status) =
-            upstream.and_then(|upstream| upstream.find_status(context.now, delivery.get_key()))
+            upstream.and_then(|upstream| upstream.find_status(context.now, inbound.get_key()))
         {
-            return delivery.reply(context, status);
+            return inbound.reply(context, status);
         }
-        let is_repeat = upstream.is_some_and(|upstream| upstream.has_sent(delivery.get_key()));
-        if let Some(delivery) = delivery.register(context) {
-            proxy.queues.admit_request(context, delivery, is_repeat);
+        let is_repeat = upstream.is_some_and(|upstream| upstream.has_sent(inbound.get_key()));
+        if let Some(inbound) = inbound.register(context) {
+            proxy.queues.admit_request(context, inbound, is_repeat);
         }
     }
 
@@ -123,19 +123,19 @@ impl Proxy {
             let upstream = self.upstream.get_or_insert_with(|| Upstream::new(cell, host));
             upstream.expire_requests(context.now);
             while upstream.has_capacity()
-                && let Some(delivery) = self.queues.pop_request(context)
+                && let Some(inbound) = self.queues.pop_request(context)
             {
-                upstream.add_request(context, delivery);
+                upstream.add_request(context, inbound);
             }
         } else {
             // One request makes the replica look for a host. The others would flood a new one.
             let keeps_backlog = !is_host && context.now < self.election_deadline;
             while !(keeps_backlog && replicas.get(cell).is_some_and(Replica::needs_poll))
-                && let Some(mut delivery) = self.queues.pop_request(context)
+                && let Some(mut inbound) = self.queues.pop_request(context)
             {
-                delivery.unregister(context);
-                delivery.is_admitted = context.now < self.election_deadline;
-                replicas.handle_request(context, delivery);
+                inbound.unregister(context);
+                inbound.is_admitted = context.now < self.election_deadline;
+                replicas.handle_request(context, inbound);
             }
         }
         let send_time = self.upstream.as_mut().and_then(|upstream| upstream.send_when_due(context));

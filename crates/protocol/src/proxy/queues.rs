@@ -5,8 +5,8 @@ use cellswarm_types::{StreamPosition, Timestamp, WorkClass};
 
 use super::stream_queue::StreamQueue;
 use crate::context::Context;
-use crate::delivery::Delivery;
 use crate::host::{CreditDelay, is_flooded};
+use crate::inbound_request::InboundRequest;
 use crate::message::ReplyStatus;
 
 /// The kinds take turns, so that a backlog of one does not block the others.
@@ -35,10 +35,15 @@ impl RequestQueues {
         self.queues.iter().all(|queue| queue.len() == 0)
     }
 
-    /// Queues `delivery`, or refuses it.
-    pub fn admit_request(&mut self, context: &mut Context, delivery: Delivery, is_repeat: bool) {
-        let kind = match delivery.forwarded.request.get_stream_position() {
-            _ if is_repeat || delivery.get_class() == WorkClass::Committed => RequestKind::Urgent,
+    /// Queues `inbound`, or refuses it.
+    pub fn admit_request(
+        &mut self,
+        context: &mut Context,
+        inbound: InboundRequest,
+        is_repeat: bool,
+    ) {
+        let kind = match inbound.forwarded.request.get_stream_position() {
+            _ if is_repeat || inbound.get_class() == WorkClass::Committed => RequestKind::Urgent,
             Some(position) if self.may_pass_backlog(context.now, position) => {
                 RequestKind::StreamHead
             }
@@ -47,20 +52,20 @@ impl RequestQueues {
         };
         if kind == RequestKind::Unordered && self.has_excess(context.now, kind) {
             let feedback = self.credit_delay.create_refusal_feedback(context.now);
-            return delivery.refuse(context, feedback);
+            return inbound.refuse(context, feedback);
         }
-        self.queues[kind as usize].push_request(delivery);
+        self.queues[kind as usize].push_request(inbound);
     }
 
     /// Returns the next request whose deadline has not passed.
-    pub fn pop_request(&mut self, context: &mut Context) -> Option<Delivery> {
+    pub fn pop_request(&mut self, context: &mut Context) -> Option<InboundRequest> {
         while !self.is_empty() {
             self.last_index = (self.last_index + 1) % KIND_COUNT;
             match self.queues[self.last_index].pop_request() {
                 Some(expired) if expired.get_deadline() < context.now => {
                     expired.reply(context, ReplyStatus::Pending)
                 }
-                Some(delivery) => return Some(delivery),
+                Some(inbound) => return Some(inbound),
                 None => {}
             }
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use cellswarm_types::StreamId;
 
-use crate::delivery::Delivery;
+use crate::inbound_request::InboundRequest;
 
 /// Bounds the number of later requests of one stream that can overtake a request.
 const MAX_GROUP_LENGTH: usize = 32;
@@ -15,7 +15,7 @@ const MAX_GROUP_LENGTH: usize = 32;
 /// Requests of one stream, or requests that belong to none. It is not empty.
 struct Group {
     stream: Option<StreamId>,
-    requests: VecDeque<Delivery>,
+    requests: VecDeque<InboundRequest>,
     /// Includes those that have left.
     added_count: usize,
 }
@@ -35,7 +35,7 @@ impl StreamQueue {
         self.request_count
     }
 
-    pub fn front(&self) -> Option<&Delivery> {
+    pub fn front(&self) -> Option<&InboundRequest> {
         self.groups.front()?.requests.front()
     }
 
@@ -43,29 +43,25 @@ impl StreamQueue {
         self.last_groups.contains_key(&Some(stream))
     }
 
-    pub fn push_request(&mut self, delivery: Delivery) {
+    pub fn push_request(&mut self, inbound: InboundRequest) {
         let stream =
-            delivery.forwarded.request.get_stream_position().map(|position| position.stream);
+            inbound.forwarded.request.get_stream_position().map(|position| position.stream);
         self.request_count += 1;
         let index = self.last_groups.get(&stream).map(|number| number - self.first_group_number);
         match index.map(|index| &mut self.groups[index as usize]) {
             Some(group) if group.added_count < MAX_GROUP_LENGTH => {
                 group.added_count += 1;
-                group.requests.push_back(delivery);
+                group.requests.push_back(inbound);
             }
             _ => {
                 self.last_groups.insert(stream, self.first_group_number + self.groups.len() as u64);
-                self.groups.push_back(Group {
-                    stream,
-                    requests: [delivery].into(),
-                    added_count: 1,
-                });
+                self.groups.push_back(Group { stream, requests: [inbound].into(), added_count: 1 });
             }
         }
     }
 
-    pub fn pop_request(&mut self) -> Option<Delivery> {
-        let delivery = self.groups.front_mut()?.requests.pop_front();
+    pub fn pop_request(&mut self) -> Option<InboundRequest> {
+        let inbound = self.groups.front_mut()?.requests.pop_front();
         self.request_count -= 1;
         if let Some(Group { stream, .. }) =
             self.groups.pop_front_if(|group| group.requests.is_empty())
@@ -75,7 +71,7 @@ impl StreamQueue {
             }
             self.first_group_number += 1;
         }
-        delivery
+        inbound
     }
 }
 
@@ -86,7 +82,7 @@ mod tests {
     use super::*;
     use crate::message::{ForwardedRequest, Origin, RequestNumber};
 
-    fn create_delivery(sender: u64, counter: u64) -> Delivery {
+    fn create_inbound(sender: u64, counter: u64) -> InboundRequest {
         let kind = SenderKind::Connection { issued_at_s: 0, predecessor: None };
         let mut request = Request::new("test/cell".parse().unwrap(), Operation::GetVersion);
         request.message_id = Some(MessageId { kind, ..MessageId::new(SenderId(sender), counter) });
@@ -99,15 +95,16 @@ mod tests {
             origin: Origin::External,
             request,
         };
-        Delivery::new(Default::default(), forwarded.into(), Default::default())
+        InboundRequest::new(Default::default(), forwarded.into(), Default::default())
     }
 
     #[test]
     fn streams_leave_in_order_and_in_groups_of_bounded_length() {
         let mut queue = StreamQueue::default();
-        (0..70).for_each(|counter| queue.push_request(create_delivery(counter % 2, counter)));
-        let deliveries = std::iter::from_fn(|| queue.pop_request());
-        let counters = Vec::from_iter(deliveries.map(|delivery| delivery.forwarded.number.counter));
+        (0..70).for_each(|counter| queue.push_request(create_inbound(counter % 2, counter)));
+        let inbound_requests = std::iter::from_fn(|| queue.pop_request());
+        let counters =
+            Vec::from_iter(inbound_requests.map(|inbound| inbound.forwarded.number.counter));
         let expected =
             [0..64, 1..64, 64..70, 65..70].into_iter().flat_map(|range| range.step_by(2));
         assert_eq!(counters, Vec::from_iter(expected));

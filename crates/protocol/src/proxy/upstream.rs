@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batching::{Bundle, RequestBundler};
 use crate::context::Context;
-use crate::delivery::{Delivery, DeliveryKey};
+use crate::inbound_request::{InboundKey, InboundRequest};
 use crate::message::{ForwardedReply, Message, ReplyStatus};
 
 const MAX_HISTORY_LENGTH: usize = 2048;
@@ -37,7 +37,7 @@ enum RequestState {
 }
 
 struct SentRequest {
-    key: DeliveryKey,
+    key: InboundKey,
     sent_at: Timestamp,
     state: RequestState,
     /// True for a write without a predecessor, which the host answers before all later writes.
@@ -51,7 +51,7 @@ pub(super) struct Upstream {
     cell: CellId,
     /// The recent requests. The last has the index `batch_indexes.end - 1`.
     history: VecDeque<SentRequest>,
-    indexes_by_key: FxHashMap<DeliveryKey, u64>,
+    indexes_by_key: FxHashMap<InboundKey, u64>,
     batch: RequestBundler,
     batch_indexes: Range<u64>,
     batch_due_at: Timestamp,
@@ -85,7 +85,7 @@ impl Upstream {
     }
 
     /// Returns the reply to a further copy of a request, or `None` if the host must get that copy.
-    pub fn find_status(&self, now: Timestamp, key: DeliveryKey) -> Option<ReplyStatus> {
+    pub fn find_status(&self, now: Timestamp, key: InboundKey) -> Option<ReplyStatus> {
         let index = *self.indexes_by_key.get(&key)?;
         let request = &self.history[(index - self.get_first_index()) as usize];
         match &request.state {
@@ -97,7 +97,7 @@ impl Upstream {
         }
     }
 
-    pub fn has_sent(&self, key: DeliveryKey) -> bool {
+    pub fn has_sent(&self, key: InboundKey) -> bool {
         self.indexes_by_key.contains_key(&key)
     }
 
@@ -106,11 +106,11 @@ impl Upstream {
             < self.answer_times.len().clamp(MIN_PROXY_WINDOW_SIZE, MAX_HISTORY_LENGTH)
     }
 
-    pub fn add_request(&mut self, context: &mut Context, delivery: Delivery) {
-        let (now, key) = (context.now, delivery.get_key());
+    pub fn add_request(&mut self, context: &mut Context, inbound: InboundRequest) {
+        let (now, key) = (context.now, inbound.get_key());
         let (is_host_idle, was_empty) = (self.count_queued_requests() == 0, self.batch.is_empty());
         let is_repeat = self.indexes_by_key.insert(key, self.batch_indexes.end).is_some();
-        let request = &delivery.forwarded.request;
+        let request = &inbound.forwarded.request;
         let is_answered_in_order = request.operation.needs_message_id()
             && request.get_stream_position().is_none_or(|position| position.predecessor.is_none());
         self.history.push_back(SentRequest {
@@ -118,9 +118,9 @@ impl Upstream {
             sent_at: now,
             state: RequestState::InFlight,
             is_answered_in_order,
-            may_overtake: is_repeat || delivery.get_class() == WorkClass::Committed,
+            may_overtake: is_repeat || inbound.get_class() == WorkClass::Committed,
         });
-        let full_batch = self.batch.add_request(*delivery.into_relayed_request(context));
+        let full_batch = self.batch.add_request(*inbound.into_relayed_request(context));
         if is_host_idle {
             (self.progress_at, self.batch_due_at) = (now, now);
         } else if was_empty || full_batch.is_some() {

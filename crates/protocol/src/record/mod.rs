@@ -47,7 +47,7 @@ enum ValueSlot {
     Damaged(Box<LastValidValue>),
 }
 
-pub(crate) struct Record {
+pub(crate) struct ReplicaRecord {
     pub cell: CellId,
     header: RecordHeader,
     value: ValueSlot,
@@ -56,7 +56,7 @@ pub(crate) struct Record {
     delta_bytes: usize,
 }
 
-impl Record {
+impl ReplicaRecord {
     /// Wraps a header that is already on disk.
     pub fn new(header: RecordHeader) -> Self {
         Self {
@@ -231,7 +231,7 @@ impl Record {
         Some(messages)
     }
 
-    /// True if the log has everything, so that `Record::new` could replace this record.
+    /// True if the log has everything, so that `ReplicaRecord::new` could replace this record.
     pub fn is_persisted(&self, context: &Context) -> bool {
         self.last_position <= context.node.synced_position
             && matches!(self.value, ValueSlot::OnDisk | ValueSlot::Resident(_))

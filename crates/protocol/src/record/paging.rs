@@ -6,7 +6,7 @@ use cellswarm_types::codec::DecodeError;
 use cellswarm_types::prefetch::Prefetch;
 use cellswarm_types::{KeyRange, PageRead, Section, StoredBase, Timestamp, Value};
 
-use super::{DeferredMessage, Record, ValueSlot};
+use super::{DeferredMessage, ReplicaRecord, ValueSlot};
 use crate::context::Context;
 
 struct PendingRead {
@@ -42,7 +42,7 @@ impl Prefetch for ResidentValue {
     }
 }
 
-impl Prefetch for Record {
+impl Prefetch for ReplicaRecord {
     fn prefetch_level(&self, depth: usize) {
         if let ValueSlot::Resident(resident) = &self.value {
             resident.prefetch_level(depth);
@@ -50,7 +50,7 @@ impl Prefetch for Record {
     }
 }
 
-impl Record {
+impl ReplicaRecord {
     pub fn is_reading_pages(&self) -> bool {
         matches!(&self.value, ValueSlot::Resident(resident) if resident.pending_read.is_some())
     }

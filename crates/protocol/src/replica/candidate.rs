@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::failure_reports::FailureVerdict;
 use crate::host::Host;
 use crate::message::{RegisterMessage, ReplyStatus};
-use crate::record::{Record, VoteSet};
+use crate::record::{ReplicaRecord, VoteSet};
 use crate::transitions::{Activation, ResignationReason};
 
 /// Reserved for the first member of an epoch. No lower ballot can have proposed anything, so its
@@ -96,7 +96,7 @@ impl Candidate {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         rank: usize,
         response: RegisterMessage,
     ) {
@@ -162,7 +162,12 @@ impl Candidate {
     }
 
     /// Returns true, and schedules the next retry, if a transmission is due.
-    fn start_retry(&mut self, context: &Context, record: &Record, interval: Duration) -> bool {
+    fn start_retry(
+        &mut self,
+        context: &Context,
+        record: &ReplicaRecord,
+        interval: Duration,
+    ) -> bool {
         let is_due = self.retry_at <= context.now;
         if is_due {
             self.retry_at =
@@ -171,7 +176,7 @@ impl Candidate {
         is_due
     }
 
-    fn has_timed_out(&self, context: &mut Context, record: &Record) -> bool {
+    fn has_timed_out(&self, context: &mut Context, record: &ReplicaRecord) -> bool {
         let timeout = match self.phase {
             Phase::PreVoting(_) => {
                 context.scale_quorum_timeout(&record.config().members, PRE_VOTE_TIMEOUT)
@@ -357,7 +362,7 @@ impl Replica {
         }
         std::mem::take(&mut self.queue)
             .into_iter()
-            .for_each(|delivery| delivery.relay(context, next_hop));
+            .for_each(|inbound| inbound.relay(context, next_hop));
     }
 
     /// A candidate passes its requests to the winner. A host may have been rejected by a minority
@@ -382,7 +387,7 @@ impl Replica {
 /// candidate needs the pre-vote of its cell, whose exclusive grants keep it from competing.
 fn confirm_host_failure(
     context: &mut Context,
-    record: &Record,
+    record: &ReplicaRecord,
     reason: CampaignReason,
 ) -> Option<FailureVerdict> {
     let (host, config) = (record.header().promised.proposer, record.config());
@@ -394,7 +399,7 @@ fn confirm_host_failure(
 
 fn poll_pre_vote(
     context: &mut Context,
-    record: &mut Record,
+    record: &mut ReplicaRecord,
     candidate: &mut Candidate,
     reason: CampaignReason,
     verdict: Option<FailureVerdict>,
@@ -440,7 +445,7 @@ fn poll_pre_vote(
 /// Each pre-vote makes its receivers ping a silent host. Otherwise it only replaces a lost one.
 fn get_pre_vote_interval(
     context: &Context,
-    record: &Record,
+    record: &ReplicaRecord,
     candidate: &Candidate,
     verdict: Option<FailureVerdict>,
 ) -> Duration {
@@ -455,7 +460,7 @@ fn get_pre_vote_interval(
 
 fn start_prepare(
     context: &mut Context,
-    record: &mut Record,
+    record: &mut ReplicaRecord,
     candidate: &mut Candidate,
     round: u64,
 ) {
@@ -466,7 +471,12 @@ fn start_prepare(
     context.node.statistics.ballots_total += 1;
 }
 
-fn poll_prepare(context: &mut Context, record: &Record, candidate: &mut Candidate, ballot: Ballot) {
+fn poll_prepare(
+    context: &mut Context,
+    record: &ReplicaRecord,
+    candidate: &mut Candidate,
+    ballot: Ballot,
+) {
     let (config, votes) = (record.config(), candidate.votes);
     let has_own_promise = config.get_rank(ballot.proposer).is_some_and(|rank| votes.contains(rank));
     let awaits_live_member = candidate.grace_ends_at.is_some_and(|time| context.now < time)

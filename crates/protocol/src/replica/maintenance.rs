@@ -351,7 +351,7 @@ impl Replica {
             && promised != Ballot::ZERO
             && !self.record.header().is_dormant()
             && (context.is_down(promised.proposer)
-                || context.can_relieve_unused_cell(promised.proposer, &self.record.header().status))
+                || context.can_offload_unused_cell(promised.proposer, &self.record.header().status))
             && self.can_propose(context)
             && live_members.count() >= config.quorum_size()
     }
@@ -368,9 +368,9 @@ impl Replica {
         let members = self.record.config().members.iter().copied();
         members
             .take_while(|&member| {
-                member != context.local_replica() || !context.is_willing_to_host(member)
+                member != context.local_replica() || !context.accepts_cells(member)
             })
-            .filter(|&member| context.is_willing_to_host(member) && !context.is_down(member))
+            .filter(|&member| context.accepts_cells(member) && !context.is_down(member))
             .count() as u32
     }
 
@@ -403,7 +403,7 @@ impl Replica {
             return false;
         }
         // The others may have missed this replica's resignation, and would then wait for ever.
-        if host == local_replica && !self.is_restored && context.is_willing_to_host(host) {
+        if host == local_replica && !self.is_restored && context.accepts_cells(host) {
             return true;
         }
         // An activation may be under way, so even the preferred member waits.
@@ -478,10 +478,10 @@ impl Replica {
         // After an outage the members become ready in any order, and the cell would visit several.
         let preferred = members
             .clone()
-            .find(|&member| context.is_willing_to_host(member) && !context.is_suspected(member));
+            .find(|&member| context.accepts_cells(member) && !context.is_suspected(member));
         members.filter(|&member| may_rank_worse || Some(member) == preferred).find(|&member| {
-            let is_willing = if is_draining {
-                context.is_willing_to_host(member)
+            let accepts_cell = if is_draining {
+                context.accepts_cells(member)
             } else {
                 context.get_status(member) == PeerStatus::Stable
                     && member != context.local_replica()
@@ -489,7 +489,7 @@ impl Replica {
                         < context.environment.get_return_percent(member).into()
                     && !context.node.balancer.has_declined(member)
             };
-            is_willing
+            accepts_cell
                 && host.replication.is_current(member)
                 && !context.is_suspected(member)
                 && !self.is_awaiting_transfer(context, member)

@@ -28,10 +28,10 @@ pub(crate) use transfer::{request_snapshot, unpack_snapshot};
 
 use crate::ReplicaSummary;
 use crate::context::Context;
-use crate::delivery::{Delivery, get_request_cost};
 use crate::host::Host;
+use crate::inbound_request::{InboundRequest, get_request_cost};
 use crate::message::{Message, RegisterMessage, ReplyStatus};
-use crate::record::{Record, VoteSet};
+use crate::record::{ReplicaRecord, VoteSet};
 use crate::run_forecast::RunForecast;
 use crate::transitions::ResignationReason;
 
@@ -47,10 +47,10 @@ enum Role {
 }
 
 pub(crate) struct Replica {
-    pub record: Record,
+    pub record: ReplicaRecord,
     role: Role,
     /// Requests that wait for execution, or for a host to be found.
-    queue: VecDeque<Delivery>,
+    queue: VecDeque<InboundRequest>,
     election: Election,
     /// A later config that does not name this replica.
     successor: Option<Box<Successor>>,
@@ -74,7 +74,7 @@ impl Prefetch for Replica {
 }
 
 impl Replica {
-    pub fn new(record: Record, is_restored: bool) -> Self {
+    pub fn new(record: ReplicaRecord, is_restored: bool) -> Self {
         Self {
             record,
             role: Role::Follower,
@@ -134,41 +134,41 @@ impl Replica {
         }
     }
 
-    pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
+    pub fn handle_request(&mut self, context: &mut Context, inbound: InboundRequest) {
         // An idle host that runs nothing without a majority needs no election after a heal.
         let lacks_majority = self.get_host().is_some_and(Host::is_idle)
             && self.queue.is_empty()
             && !context.probe_majority(&self.record.config().members);
         if lacks_majority || self.declines_new_cell(context) {
-            return delivery.reply(context, ReplyStatus::Refused);
+            return inbound.reply(context, ReplyStatus::Refused);
         }
-        let Some(mut delivery) = delivery.register(context) else { return };
+        let Some(mut inbound) = inbound.register(context) else { return };
         if let Role::Host(host) = &mut self.role {
             let cell = self.record.cell;
-            host.fan_in.record_request(context, &delivery);
+            host.fan_in.record_request(context, &inbound);
             // The successors of a refused request would fill the proxies' windows until its retry.
-            delivery.is_admitted |= delivery.forwarded.uses_proxy
-                && delivery.forwarded.request.get_stream_position().is_some();
-            if host.admission.must_refuse_request(context, &self.queue, &delivery) {
-                delivery.feedback.proxy = host.fan_in.assign_proxy(delivery.get_ingress());
+            inbound.is_admitted |= inbound.forwarded.uses_proxy
+                && inbound.forwarded.request.get_stream_position().is_some();
+            if host.admission.must_refuse_request(context, &self.queue, &inbound) {
+                inbound.feedback.proxy = host.fan_in.assign_proxy(inbound.get_ingress());
                 let feedback = host.admission.create_refusal_feedback(context.now);
-                return delivery.refuse(context, feedback);
+                return inbound.refuse(context, feedback);
             }
-            let cost = get_request_cost(&delivery.forwarded.request);
+            let cost = get_request_cost(&inbound.forwarded.request);
             context.node.scheduler.hosted_usage.record_usage(cell.0, cost);
         }
         // Committed requests keep their order among themselves.
-        let is_committed = |delivery: &Delivery| delivery.get_class() == WorkClass::Committed;
-        if is_committed(&delivery)
+        let is_committed = |inbound: &InboundRequest| inbound.get_class() == WorkClass::Committed;
+        if is_committed(&inbound)
             && !self.queue.iter().rev().any(is_committed)
             && self
                 .queue
                 .front()
                 .is_none_or(|first| context.now - first.received_at < MAX_OVERTAKEN_WAIT)
         {
-            self.queue.push_front(delivery);
+            self.queue.push_front(inbound);
         } else {
-            self.queue.push_back(delivery);
+            self.queue.push_back(inbound);
         }
     }
 
@@ -184,7 +184,7 @@ impl Replica {
 
     /// Returns the class of the work that the next poll does.
     pub fn get_work_class(&self, context: &Context) -> WorkClass {
-        match self.queue.front().map(Delivery::get_class) {
+        match self.queue.front().map(InboundRequest::get_class) {
             _ if self.get_host().is_none_or(|host| host.activation.is_some()) => {
                 WorkClass::Recovery
             }
@@ -304,7 +304,7 @@ impl Replica {
     /// Does everything that is due, and returns the time of the next poll.
     pub fn poll(&mut self, context: &mut Context) -> Option<Timestamp> {
         while let Some(expired) =
-            self.queue.pop_front_if(|delivery| delivery.get_deadline() < context.now)
+            self.queue.pop_front_if(|inbound| inbound.get_deadline() < context.now)
         {
             expired.reply(context, ReplyStatus::Pending);
         }
@@ -364,22 +364,22 @@ impl Replica {
             && promised.proposer != context.local_replica()
             && !context.is_unreachable(promised.proposer);
         // The members would grant a degraded host's cell, for which this node has no memory.
-        let declines_relief = context.node.memory.is_under_pressure
-            && context.may_depose(promised.proposer, context.local_replica())
+        let declines_offload = context.node.memory.is_under_pressure
+            && context.may_preempt(promised.proposer, context.local_replica())
             && !context.is_down(promised.proposer);
         let next_hop = self
             .election
             .get_next_hop(context)
             .or_else(|| self.election.get_successor(context, promised.proposer))
-            .or((is_last_resort || declines_relief).then_some(promised.proposer))
-            .filter(|&next_hop| !(has_majority && context.can_relieve(next_hop)));
+            .or((is_last_resort || declines_offload).then_some(promised.proposer))
+            .filter(|&next_hop| !(has_majority && context.can_offload(next_hop)));
         if let Some(next_hop) = next_hop {
             context.probe_peer(next_hop);
-            for delivery in std::mem::take(&mut self.queue) {
-                if delivery.has_visited(next_hop) {
-                    self.queue.push_back(delivery);
+            for inbound in std::mem::take(&mut self.queue) {
+                if inbound.has_visited(next_hop) {
+                    self.queue.push_back(inbound);
                 } else {
-                    delivery.relay(context, next_hop);
+                    inbound.relay(context, next_hop);
                 }
             }
         }
@@ -439,7 +439,7 @@ impl Replica {
             if host.has_unproposed_changes() && !is_mutation_active("reuse_cached_state") {
                 self.record.evict_value();
             }
-            self.queue = host.into_deliveries().chain(self.queue.drain(..)).collect();
+            self.queue = host.into_requests().chain(self.queue.drain(..)).collect();
         }
     }
 
@@ -465,6 +465,6 @@ impl Replica {
     fn answer_queue(&mut self, context: &mut Context, status: &ReplyStatus) {
         std::mem::take(&mut self.queue)
             .into_iter()
-            .for_each(|delivery| delivery.reply(context, status.clone()));
+            .for_each(|inbound| inbound.reply(context, status.clone()));
     }
 }

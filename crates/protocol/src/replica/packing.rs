@@ -9,7 +9,7 @@ use super::{Replica, Role};
 use crate::context::Context;
 use crate::host::Host;
 use crate::packing::{MAINTENANCE_TIMEOUT, PackedReplica, PackedRole, PackedTable};
-use crate::record::Record;
+use crate::record::ReplicaRecord;
 
 /// Outlasts an election, so that its voters stay awake between its messages.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
@@ -25,7 +25,7 @@ impl Replica {
     }
 
     pub fn from_packed(name: CellName, packed: &PackedReplica, table: &PackedTable) -> Self {
-        let mut record = Record::new(packed.create_header(name));
+        let mut record = ReplicaRecord::new(packed.create_header(name));
         if !is_mutation_active("wake_forgets_unsynced_accept") {
             record.await_position(table.last_position);
         }

@@ -120,7 +120,7 @@ impl Replica {
         let is_invited_holder = is_invited
             && matches!(&self.role, Role::Candidate(local)
                 if local.get_fetch().is_some_and(|(_, _, holder)| holder == candidate));
-        let is_claimed = if context.may_depose(promised.proposer, candidate) {
+        let is_claimed = if context.may_preempt(promised.proposer, candidate) {
             Some(false)
         } else if self.check_claim(context) && !is_invited_holder {
             Some(true)

@@ -82,7 +82,7 @@ impl Replica {
             (
                 !self.record.config().contains(member),
                 !host.replication.is_current(member),
-                !context.is_willing_to_host(member),
+                !context.accepts_cells(member),
             )
         });
         let announcement = RegisterMessage::SealCommitted {

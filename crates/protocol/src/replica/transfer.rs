@@ -15,7 +15,7 @@ use cellswarm_types::{CellId, Epoch, RecordHeader, ReplicaId, ValueId};
 use super::{Replica, Role};
 use crate::context::Context;
 use crate::message::{Message, RegisterMessage, Snapshot};
-use crate::record::{DeferredMessage, Record};
+use crate::record::{DeferredMessage, ReplicaRecord};
 use crate::snapshot::{SnapshotPatch, create_signature};
 
 /// Asks `holder` for its record of `epoch`, as a patch against the encoded value `base`.
@@ -142,16 +142,16 @@ impl Replica {
                 accepted: ValueId { ballot, ..adopted },
                 ..header
             };
-            self.record = Record::store(context, header, value);
+            self.record = ReplicaRecord::store(context, header, value);
             self.become_host(context, ballot, adopted);
         } else if accepted <= self.record.header().accepted
             || (self.record.is_damaged() && accepted.ballot < self.record.header().promised)
         {
             // A repair keeps the promise, because it sends no vote for the lower ballot.
             let header = RecordHeader { promised: self.record.header().promised, ..header };
-            self.record = Record::store(context, header, value);
+            self.record = ReplicaRecord::store(context, header, value);
         } else if self.admit_ballot(context, accepted.ballot) {
-            self.record = Record::store(context, header, value);
+            self.record = ReplicaRecord::store(context, header, value);
             self.acknowledge_value(context);
         }
     }
@@ -159,7 +159,7 @@ impl Replica {
     /// Replaces the record with one of a later epoch. Waiting requests carry over.
     pub fn install_record(&mut self, context: &mut Context, header: RecordHeader, value: Bytes) {
         self.reset_for_new_epoch();
-        self.record = Record::store(context, header, value);
+        self.record = ReplicaRecord::store(context, header, value);
     }
 
     /// True if the value is later than this record's, or is the one that this record has lost.

@@ -27,13 +27,13 @@ use rustc_hash::FxHashMap;
 use crate::batching::{CellPrefix, Subject};
 use crate::cell::calendar::InitialFloor;
 use crate::context::Context;
-use crate::delivery::Delivery;
 use crate::host::Host;
+use crate::inbound_request::InboundRequest;
 use crate::message::{Message, RegisterMessage, ReplyStatus};
 use crate::packing::{PackedReplica, PackedTable, PackedTimers};
 use crate::proxy::RequestBatch;
 use crate::query::RemovalLog;
-use crate::record::Record;
+use crate::record::ReplicaRecord;
 use crate::replica::{Replica, request_snapshot, unpack_snapshot};
 use crate::run_forecast::RunForecast;
 use crate::subscription::Notice;
@@ -306,15 +306,15 @@ impl ReplicaTable {
         entry.account_for_memory(context);
     }
 
-    pub fn handle_request(&mut self, context: &mut Context, delivery: Delivery) {
-        self.handle_requests(context, delivery.forwarded.request.cell.id(), [delivery].into_iter());
+    pub fn handle_request(&mut self, context: &mut Context, inbound: InboundRequest) {
+        self.handle_requests(context, inbound.forwarded.request.cell.id(), [inbound].into_iter());
     }
 
     fn handle_requests(
         &mut self,
         context: &mut Context,
         cell: CellId,
-        deliveries: impl Iterator<Item = Delivery>,
+        inbound_requests: impl Iterator<Item = InboundRequest>,
     ) {
         self.wake_replica(cell);
         self.prefetch_cells([cell], PrefetchDepth::Host);
@@ -323,11 +323,11 @@ impl ReplicaTable {
                 None if self.is_full(context) => ReplyStatus::Full,
                 config => ReplyStatus::NotReplica(config.cloned()),
             };
-            return deliveries.for_each(|delivery| delivery.reply(context, status.clone()));
+            return inbound_requests.for_each(|inbound| inbound.reply(context, status.clone()));
         };
         entry.idle_pass_count = 0;
         self.update(context, cell, |replica, context| {
-            deliveries.for_each(|delivery| replica.handle_request(context, delivery))
+            inbound_requests.for_each(|inbound| replica.handle_request(context, inbound))
         });
     }
 
@@ -338,12 +338,12 @@ impl ReplicaTable {
         batch: &RequestBatch,
     ) {
         let (cell, now) = (batch.cell, context.now);
-        let deliveries = batch.requests.decode_requests().map(|forwarded| {
-            let mut delivery = Delivery::new(proxy, forwarded, now);
-            delivery.is_admitted = true;
-            delivery
+        let inbound_requests = batch.requests.decode_requests().map(|forwarded| {
+            let mut inbound = InboundRequest::new(proxy, forwarded, now);
+            inbound.is_admitted = true;
+            inbound
         });
-        self.handle_requests(context, cell, deliveries);
+        self.handle_requests(context, cell, inbound_requests);
         let host = self.entries.get_mut(&cell).and_then(|entry| entry.replica.get_host_mut());
         if let Some(indexes) = host.and_then(|host| host.fan_in.detect_loss(proxy, &batch.indexes))
         {
@@ -450,7 +450,10 @@ impl ReplicaTable {
             });
         } else {
             self.tombstones.remove(&cell);
-            self.insert_replica(cell, Replica::new(Record::store(context, header, value), false));
+            self.insert_replica(
+                cell,
+                Replica::new(ReplicaRecord::store(context, header, value), false),
+            );
         }
         true
     }

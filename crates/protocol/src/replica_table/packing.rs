@@ -3,14 +3,14 @@
 use std::borrow::Cow;
 use std::ops::Deref;
 
-use cellswarm_types::memory::reduce_ceiling;
+use cellswarm_types::memory::reduce_client_limit;
 use cellswarm_types::{Ballot, CellId, Config, RecordHeader};
 
 use super::ReplicaTable;
 use crate::ReplicaSummary;
 use crate::context::Context;
 use crate::packing::{PackedEntry, PackedReplica, PackedRole, PackedTable};
-use crate::record::Record;
+use crate::record::ReplicaRecord;
 use crate::replica::Replica;
 
 /// This multiple of the usual number of awake replicas may stay awake for their cached values.
@@ -54,7 +54,8 @@ impl ReplicaTable {
         let is_packed = header.is_dormant() || self.entries.len() >= factor * awake_count;
         match Replica::pack_restored_header(&header).filter(|_| is_packed) {
             Some(packed) => self.packed.insert_replica(&header.name, &packed),
-            None => self.insert_replica(header.name.id(), Replica::new(Record::new(header), true)),
+            None => self
+                .insert_replica(header.name.id(), Replica::new(ReplicaRecord::new(header), true)),
         }
     }
 
@@ -92,7 +93,8 @@ impl ReplicaTable {
     /// Packs the replica of `cell` if it is idle, and too many are awake. Returns true if it did.
     pub fn try_pack_replica(&mut self, context: &mut Context, cell: CellId) -> bool {
         let usual_count = context.settings.awake_replica_count;
-        if self.entries.len() <= reduce_ceiling(usual_count, context.node.is_memory_exhausted) {
+        if self.entries.len() <= reduce_client_limit(usual_count, context.node.is_memory_exhausted)
+        {
             return false;
         }
         // An election wakes thousands of followers for a moment, which must not cost a host its value.
@@ -119,7 +121,7 @@ impl ReplicaTable {
             // It still hosts the cell.
             entry.is_announced = false;
         }
-        entry.replica = Replica::new(Record::new(header), true);
+        entry.replica = Replica::new(ReplicaRecord::new(header), true);
         entry.report_release(context);
         entry.account_for_memory(context);
         self.has_spare_capacity = true;

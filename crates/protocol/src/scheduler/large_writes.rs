@@ -39,7 +39,7 @@ pub(crate) struct LargeWrites {
 
 impl LargeWrites {
     /// True if a further large change may join the transfers that have `backlogs` bytes per member.
-    pub fn has_room(&mut self, now: Timestamp, backlogs: impl Iterator<Item = usize>) -> bool {
+    pub fn has_capacity(&mut self, now: Timestamp, backlogs: impl Iterator<Item = usize>) -> bool {
         let reserved_bytes = self.get_interval(now).reserved_bytes * COPY_COUNT;
         let admitted_bytes: usize = self.history.iter().map(|entry| entry.admitted_bytes).sum();
         let limit = MIN_BACKLOG_BYTES + admitted_bytes / 2;

@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
-use cellswarm_types::memory::{COMMITTED_REQUEST_BYTES, NEW_REQUEST_BYTES, reduce_ceiling};
+use cellswarm_types::memory::{COMMITTED_REQUEST_BYTES, NEW_REQUEST_BYTES, reduce_client_limit};
 use cellswarm_types::{CellId, Request, WorkClass, fits_share};
 use rustc_hash::FxHashMap;
 
@@ -31,7 +31,7 @@ impl SharedPool {
         amount: usize,
         is_under_pressure: bool,
     ) -> bool {
-        let capacity = reduce_ceiling(self.capacity, is_under_pressure);
+        let capacity = reduce_client_limit(self.capacity, is_under_pressure);
         let entry = self.held_by_cell.entry(cell);
         let held = if let Entry::Occupied(held) = &entry { *held.get() } else { 0 };
         let required = amount.saturating_mul(FREE_SPACE_PER_AMOUNT);
@@ -49,12 +49,12 @@ impl SharedPool {
     /// True if `cell` holds over three quarters of its share of an otherwise empty pool, or as much
     /// of what other cells leave.
     pub fn is_near_share(&self, cell: CellId, is_under_pressure: bool) -> bool {
-        let free = reduce_ceiling(self.capacity, is_under_pressure).saturating_sub(self.used);
+        let free = reduce_client_limit(self.capacity, is_under_pressure).saturating_sub(self.used);
         self.held_by_cell.get(&cell).is_some_and(|&held| held > (held + free) / 8 * 3)
     }
 
     pub fn is_half_full(&self, is_under_pressure: bool) -> bool {
-        2 * self.used > reduce_ceiling(self.capacity, is_under_pressure)
+        2 * self.used > reduce_client_limit(self.capacity, is_under_pressure)
     }
 
     pub fn release_amount(&mut self, cell: CellId, amount: usize) {

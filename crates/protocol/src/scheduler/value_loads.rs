@@ -35,7 +35,11 @@ pub(crate) struct ValueLoads {
     pub is_under_memory_pressure: bool,
 }
 
-fn has_room(running_cells: &[Vec<CellId>; 2], class: WorkClass, is_under_pressure: bool) -> bool {
+fn has_capacity(
+    running_cells: &[Vec<CellId>; 2],
+    class: WorkClass,
+    is_under_pressure: bool,
+) -> bool {
     match class {
         _ if is_under_pressure => {
             running_cells[0].len() + running_cells[1].len() < MAX_RUNNING_LOADS
@@ -54,7 +58,7 @@ impl ValueLoads {
                 (other == WorkClass::Recovery) != is_recovery
                     || self.queues[other as usize].is_empty()
             });
-        if is_next && has_room(&self.running_cells, class, self.is_under_memory_pressure) {
+        if is_next && has_capacity(&self.running_cells, class, self.is_under_memory_pressure) {
             self.running_cells[usize::from(is_recovery)].push(cell);
             return true;
         }
@@ -96,7 +100,7 @@ impl ValueLoads {
         while self.selected_cell.is_none() {
             let class = self.selector.select_class(|class| {
                 !self.queues[class as usize].is_empty()
-                    && has_room(&self.running_cells, class, self.is_under_memory_pressure)
+                    && has_capacity(&self.running_cells, class, self.is_under_memory_pressure)
             })?;
             let (_, cell) = self.queues[class as usize].pop_front()?;
             if self.classes.get(&cell) == Some(&class) {

@@ -102,7 +102,7 @@ impl CatchUps {
         self.reply_bytes = (self.reply_bytes * 7 + byte_count) / 8;
     }
 
-    pub fn has_room_for_pattern_reads(&self, now: Timestamp) -> bool {
+    pub fn has_capacity_for_pattern_reads(&self, now: Timestamp) -> bool {
         let max_count = MAX_EXPECTED_REPLY_BYTES / self.reply_bytes.max(1);
         max_count >= MAX_RECENT_READS
             || (self.reads.values().nth_back(max_count))

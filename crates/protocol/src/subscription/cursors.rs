@@ -98,7 +98,7 @@ impl Subscriptions {
     fn poll_read(&mut self, now: Timestamp) -> Option<CatchUpKey> {
         if !self.catch_ups.has_queued_reads() {
             self.catch_ups.queue_deferred_reads(&self.registry, &self.queues);
-            if self.catch_ups.has_room_for_pattern_reads(now) {
+            if self.catch_ups.has_capacity_for_pattern_reads(now) {
                 self.queue_unread_cells();
             }
         }

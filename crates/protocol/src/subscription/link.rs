@@ -37,7 +37,7 @@ struct SentFrame {
     was_transfer_pending: bool,
 }
 
-pub(super) struct Link {
+pub(super) struct SubscriptionLink {
     pub peer: ReplicaId,
     /// Of the peer, according to gossip.
     pub boot_count: u64,
@@ -85,7 +85,7 @@ impl Channel {
     }
 }
 
-impl Link {
+impl SubscriptionLink {
     pub fn new(context: &Context, peer: ReplicaId) -> Self {
         Self {
             peer,
@@ -240,11 +240,11 @@ impl Link {
             self.timeout_count =
                 MAX_TIMEOUT_COUNT.min(self.timeout_count + u32::from(previous.is_some()));
             let mut byte_count = 0;
-            let has_room = |item: &&Bytes| {
+            let has_capacity = |item: &&Bytes| {
                 byte_count += item.len();
                 byte_count < FRAME_BYTES + item.len()
             };
-            items.extend(channel.queue.iter().take_while(has_room).cloned());
+            items.extend(channel.queue.iter().take_while(has_capacity).cloned());
             let mut end_index = channel.first_index + items.len() as u64;
             // After a transfer, one frame without items asks whether they have arrived.
             if let Some(sent) = previous.as_ref().filter(|sent| sent.was_transfer_pending)

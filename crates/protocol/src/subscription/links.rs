@@ -9,7 +9,7 @@ use std::time::Duration;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{RateBucket, ReplicaId, Timestamp};
 
-use super::link::Link;
+use super::link::SubscriptionLink;
 use super::message::SubscriptionMessage;
 use crate::context::Context;
 
@@ -26,7 +26,7 @@ pub(super) type LinkIndex = u16;
 
 #[derive(Default)]
 pub(super) struct Links {
-    links: BTreeMap<LinkIndex, Link>,
+    links: BTreeMap<LinkIndex, SubscriptionLink>,
     indexes: BTreeMap<ReplicaId, LinkIndex>,
     /// The links that may have a frame to send.
     active_indexes: BTreeSet<LinkIndex>,
@@ -39,15 +39,15 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub fn iter(&self) -> impl Iterator<Item = (LinkIndex, &Link)> {
+    pub fn iter(&self) -> impl Iterator<Item = (LinkIndex, &SubscriptionLink)> {
         self.links.iter().map(|(&index, link)| (index, link))
     }
 
-    pub fn get(&self, index: LinkIndex) -> &Link {
+    pub fn get(&self, index: LinkIndex) -> &SubscriptionLink {
         &self.links[&index]
     }
 
-    pub fn get_mut(&mut self, index: LinkIndex) -> &mut Link {
+    pub fn get_mut(&mut self, index: LinkIndex) -> &mut SubscriptionLink {
         self.active_indexes.insert(index);
         self.links.get_mut(&index).expect("a link stays while a subscription refers to it")
     }
@@ -56,7 +56,7 @@ impl Links {
         *self.indexes.entry(peer).or_insert_with(|| {
             let index = (0..LinkIndex::MAX).find(|index| !self.links.contains_key(index));
             let index = index.expect("a swarm has fewer than 65,535 members");
-            self.links.insert(index, Link::new(context, peer));
+            self.links.insert(index, SubscriptionLink::new(context, peer));
             self.active_indexes.insert(index);
             index
         })
@@ -108,7 +108,7 @@ impl Links {
             && let Some((&index, _)) = self.deferred_indexes.iter().min_by_key(|(_, time)| **time)
         {
             self.deferred_indexes.remove(&index);
-            if self.links.get(&index).is_some_and(Link::has_deferred_items) {
+            if self.links.get(&index).is_some_and(SubscriptionLink::has_deferred_items) {
                 // Few links need no limit, because each has only one frame in flight.
                 if self.links.len() > DEFERRED_FRAME_BURST as usize {
                     self.deferred_frames.charge_cost(now, DEFERRED_FRAME_INTERVAL);
@@ -123,7 +123,7 @@ impl Links {
         context: &mut Context,
     ) -> Vec<(ReplicaId, SubscriptionMessage)> {
         for index in &self.active_indexes {
-            if self.links.get(index).is_some_and(Link::has_deferred_items) {
+            if self.links.get(index).is_some_and(SubscriptionLink::has_deferred_items) {
                 self.deferred_indexes.entry(*index).or_insert(context.now);
             }
         }

@@ -31,7 +31,7 @@ use cellswarm_types::{
     CellId, CellSelector, EventBatch, FencingToken, Interest, ReplicaId, SubscriberId,
     SubscriptionCommand, SubscriptionId, Timestamp, UpdateResult,
 };
-use link::Link;
+use link::SubscriptionLink;
 use links::LinkIndex;
 pub use message::SubscriptionMessage;
 pub(crate) use message::{Deletion, Notice, Segment};
@@ -63,7 +63,7 @@ pub(crate) struct Subscriptions {
     catch_ups: CatchUps,
     queues: Queues,
     /// The answers to [`SubscriptionCommand::RequestUpdates`], for the driver to take.
-    pub deliveries: Vec<(SubscriberId, UpdateResult)>,
+    pub update_batches: Vec<(SubscriberId, UpdateResult)>,
     next_poll_at: Timestamp,
     poll_count: u64,
     /// The placement for which the subscriptions to absent cells are registered.
@@ -142,8 +142,8 @@ impl Subscriptions {
         if std::mem::take(&mut self.registry.links.has_new_failure) {
             self.read_unreachable_cells();
         }
-        let first_index = self.deliveries.len();
-        self.queues.deliver_updates(&mut self.deliveries, &mut self.catch_ups);
+        let first_index = self.update_batches.len();
+        self.queues.deliver_updates(&mut self.update_batches, &mut self.catch_ups);
         self.remove_earlier_commands(context, first_index);
         self.enforce_budget(context.now);
         self.start_reads(context);
@@ -234,7 +234,7 @@ impl Subscriptions {
             ..EventBatch::new(cell.clone(), cursor)
         };
         let batch = self.queues.share_batch(batch);
-        let &Link { peer: host, ref channel, .. } = self.registry.links.get(link);
+        let &SubscriptionLink { peer: host, ref channel, .. } = self.registry.links.get(link);
         let mut ids =
             self.registry.list_matching_patterns(&cell, Some(stream), channel.listed_pattern);
         self.reserve_positions(&ids, &cell, Some(host));

@@ -13,7 +13,7 @@ use cellswarm_types::{
 };
 
 use super::catch_ups::CatchUpKey;
-use super::link::Link;
+use super::link::SubscriptionLink;
 use super::links::LinkIndex;
 use super::message::InterestChange;
 use super::registry::{Filter, PatternSubscription, Registry};
@@ -203,12 +203,12 @@ impl Subscriptions {
         !is_starting
     }
 
-    /// Removes the one-shot commands that precede their pattern from `deliveries[first_index..]`.
+    /// Removes the one-shot commands that precede their pattern from `update_batches[first_index..]`.
     /// A pattern starts at an old version of a cell whose current host was too late to list it.
     pub(super) fn remove_earlier_commands(&mut self, context: &Context, first_index: usize) {
         let clock = LazyCell::new(|| context.environment.read_clock());
-        let deliveries = self.deliveries[first_index..].iter_mut();
-        for update in deliveries.flat_map(|(_, updates)| updates).flatten() {
+        let update_batches = self.update_batches[first_index..].iter_mut();
+        for update in update_batches.flat_map(|(_, updates)| updates).flatten() {
             if let Some(start) = self.registry.get_calendar_start(update.subscription)
                 && let UpdateKind::Batch(batch) = &mut update.kind
             {
@@ -286,7 +286,7 @@ impl Subscriptions {
         // A zone that is cut off serves its own cells. Gossip takes long to report all other members.
         let is_zone_cut_off = is_in_minority
             && context.environment.has_zone_majority(&|peer| links.is_peer_responsive(peer));
-        let is_partitioned = |link: &Link| {
+        let is_partitioned = |link: &SubscriptionLink| {
             POLL_INTERVAL * link.partitioned_poll_count >= PARTITION_TIMEOUT
                 && !(is_zone_cut_off && context.environment.is_in_other_zone(link.peer))
         };

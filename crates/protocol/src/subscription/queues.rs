@@ -158,10 +158,10 @@ impl Queues {
         self.entry_count -= self.queues.remove(&subscriber).map_or(0, |queue| queue.entries.len());
     }
 
-    /// Adds the updates of waiting subscribers to `deliveries`, and resumes their paused reads.
+    /// Adds the updates of waiting subscribers to `update_batches`, and resumes their paused reads.
     pub fn deliver_updates(
         &mut self,
-        deliveries: &mut Vec<(SubscriberId, UpdateResult)>,
+        update_batches: &mut Vec<(SubscriberId, UpdateResult)>,
         catch_ups: &mut CatchUps,
     ) {
         while let Some(subscriber) = self.ready_subscribers.pop_first() {
@@ -188,7 +188,7 @@ impl Queues {
                 self.waiting_subscribers.remove(&subscriber);
                 let refusal =
                     is_refused.then(|| ErrorCode::Overloaded.with_message(REFUSAL_MESSAGE));
-                deliveries.push((subscriber, refusal.map_or(Ok(updates), Err)));
+                update_batches.push((subscriber, refusal.map_or(Ok(updates), Err)));
             }
         }
     }

@@ -38,11 +38,11 @@ fn submit_call(cluster: &mut ScriptedCluster, cell: &str) -> Option<ErrorCode> {
     get_text(cluster.nodes[INGRESS].environment.results.remove(&request_id)?).err()
 }
 
-fn screen_calls(cluster: &mut ScriptedCluster, cells: &[&str]) -> Vec<bool> {
+fn precheck_calls(cluster: &mut ScriptedCluster, cells: &[&str]) -> Vec<bool> {
     let calls =
         cells.iter().map(|cell| OfferedCall { cell: CellName::compute_id(cell), sender: 0 });
     let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];
-    protocol.screen_calls(environment, &Vec::from_iter(calls)).is_accepted
+    protocol.precheck_calls(environment, &Vec::from_iter(calls)).is_accepted
 }
 
 #[test]
@@ -51,11 +51,11 @@ fn overload_refuses_a_cell_whose_call_has_waited_and_a_burst_does_not() {
     fill_window(&mut cluster, 330);
     submit_call(&mut cluster, "busy/a");
     cluster.run_for(300);
-    assert_eq!(screen_calls(&mut cluster, &["busy/a"; 100]), [true; 100]);
+    assert_eq!(precheck_calls(&mut cluster, &["busy/a"; 100]), [true; 100]);
     assert_eq!(submit_call(&mut cluster, "busy/a"), None);
 
     cluster.run_for(300);
-    assert_eq!(screen_calls(&mut cluster, &["busy/a", "quiet/a"]), [false, true]);
+    assert_eq!(precheck_calls(&mut cluster, &["busy/a", "quiet/a"]), [false, true]);
     assert_eq!(submit_call(&mut cluster, "busy/a"), Some(ErrorCode::Overloaded));
     assert_eq!(submit_call(&mut cluster, "quiet/a"), None);
 }
@@ -76,7 +76,7 @@ fn waiting_calls_of_a_cell_are_sent_together() {
 /// The flood exceeds the backlog of the ingress, and then its memory for requests.
 #[test]
 fn flood_of_cells_without_a_majority_is_refused_as_unavailable() {
-    for policy in [OverloadPolicy::Refuse, OverloadPolicy::Screened, OverloadPolicy::Wait] {
+    for policy in [OverloadPolicy::Refuse, OverloadPolicy::Prechecked, OverloadPolicy::Wait] {
         let mut cluster = ScriptedCluster::with_active_host();
         cluster.nodes[2..5].iter_mut().for_each(|node| node.is_running = false);
         assert_eq!(cluster.call(INGRESS, "get", ""), Err(ErrorCode::Unavailable));
@@ -84,8 +84,8 @@ fn flood_of_cells_without_a_majority_is_refused_as_unavailable() {
         for index in 0..6000 {
             let cell =
                 if index % 2 == 0 { CELL.to_owned() } else { format!("test/{}", index % 99) };
-            if policy == OverloadPolicy::Screened && index > 0 {
-                assert_eq!(screen_calls(&mut cluster, &[&cell]), [true]);
+            if policy == OverloadPolicy::Prechecked && index > 0 {
+                assert_eq!(precheck_calls(&mut cluster, &[&cell]), [true]);
             }
             let request = create_call(&cell, "append", vec![b'x'; index % 3 * index]);
             let TestNode { protocol, environment, .. } = &mut cluster.nodes[INGRESS];

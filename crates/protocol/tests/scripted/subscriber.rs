@@ -79,7 +79,9 @@ impl TestSubscriber {
             let command = SubscriptionCommand::RequestUpdates(self.id.subscriber());
             send_command(cluster, self.node_index, command);
             cluster.run_for(1);
-            for (subscriber, updates) in cluster.nodes[self.node_index].protocol.take_deliveries() {
+            for (subscriber, updates) in
+                cluster.nodes[self.node_index].protocol.take_update_batches()
+            {
                 assert_eq!(subscriber, self.id.subscriber());
                 self.updates.extend(updates.unwrap().into_iter().map(|update| update.kind));
             }

@@ -963,7 +963,7 @@ fn patterns_beyond_the_memory_budget_are_refused_and_others_are_served() {
 
     send_command(&mut cluster, 8, SubscriptionCommand::RequestUpdates(SubscriberId(STALLED_COUNT)));
     cluster.run_for(1);
-    let deliveries = BTreeMap::from_iter(cluster.nodes[8].protocol.take_deliveries());
+    let deliveries = BTreeMap::from_iter(cluster.nodes[8].protocol.take_update_batches());
     let error = deliveries[&SubscriberId(STALLED_COUNT)].as_ref().unwrap_err();
     assert_eq!(error.code, ErrorCode::Overloaded);
     let byte_count = measure_protocol_bytes(cluster);

@@ -76,7 +76,7 @@ const MAX_QUEUED_MESSAGES: usize = 64;
 const PROBE_PADDING: &[u8] = &[0; MAX_UNFRAGMENTED_BYTES - 64];
 
 /// Returns the mean delay up to which a board is on time, however fast its peers are.
-fn get_delay_floor(cause: DegradationCause) -> Duration {
+fn get_min_delay(cause: DegradationCause) -> Duration {
     Duration::from_millis(match cause {
         // A pause of 175 ms in each second.
         Pauses => 15,
@@ -291,7 +291,7 @@ impl HealthMonitor {
                 let round_trip = (self.arrived_at - sent_at)
                     .saturating_sub(Duration::from_micros(held_us.into()));
                 self.get_history_mut(SlowLink).record_sample(LOSS_DELAY.min(round_trip), 1.0);
-                let is_quick = round_trip < get_delay_floor(SlowLink) + self.get_cpu_share();
+                let is_quick = round_trip < get_min_delay(SlowLink) + self.get_cpu_share();
                 if self.prober.handle_answer(now, peer, sent_at, is_quick) {
                     self.get_history_mut(PacketLoss).record_sample(Duration::ZERO, 1.0);
                 }
@@ -361,8 +361,8 @@ impl HealthMonitor {
         self.reports.retain(|&(time, ..)| now - time < REPORT_LIFETIME);
         self.histories.iter_mut().for_each(|history| history.close_slot(slot_count as usize));
         if self.get_cause().is_none()
-            && !self.exceeds_floor(SlowCpu, 1)
-            && !self.exceeds_floor(Pauses, 1)
+            && !self.exceeds_threshold(SlowCpu, 1)
+            && !self.exceeds_threshold(Pauses, 1)
         {
             let (usual, time_constant) = (&mut self.usual_cpu_use, USUAL_CPU_USE_TIME_CONSTANT);
             smooth_value(usual, self.cpu_use.rate, SLOT_DURATION, time_constant);
@@ -376,7 +376,7 @@ impl HealthMonitor {
         for cause in current_cause.into_iter().chain(DegradationCause::ALL) {
             if late_cause.is_none()
                 && (self.is_degraded_by(cause) || cause == SlowCpu && self.is_starved_of_cpu())
-                && (current_cause.is_some() || membership.has_room_for_degradation())
+                && (current_cause.is_some() || membership.has_capacity_for_degradation())
             {
                 late_cause = Some(cause);
             }
@@ -433,21 +433,21 @@ impl HealthMonitor {
         }
     }
 
-    fn exceeds_floor(&self, cause: DegradationCause, period_count: usize) -> bool {
+    fn exceeds_threshold(&self, cause: DegradationCause, period_count: usize) -> bool {
         let delay = self.get_history(cause).compute_lowest_mean(period_count);
-        self.subtract_cpu_share(cause, delay) > self.get_floor(cause)
+        self.subtract_cpu_share(cause, delay) > self.get_threshold(cause)
     }
 
     /// True from shortly before the delay can have lasted long enough for a verdict.
     fn is_suspected(&self, cause: DegradationCause) -> bool {
         let delay = self.get_history(cause).compute_emerging_delay();
-        self.subtract_cpu_share(cause, delay) > self.get_floor(cause)
+        self.subtract_cpu_share(cause, delay) > self.get_threshold(cause)
     }
 
-    /// A board without cells is faster than with them, so its CPU must be well below the floor to recover.
-    fn get_floor(&self, cause: DegradationCause) -> Duration {
+    /// A board without cells is faster than with them, so its CPU must be well below the threshold to recover.
+    fn get_threshold(&self, cause: DegradationCause) -> Duration {
         let is_recovering = cause == SlowCpu && self.get_cause() == Some(SlowCpu);
-        get_delay_floor(cause) / if is_recovering { 3 } else { 1 }
+        get_min_delay(cause) / if is_recovering { 3 } else { 1 }
     }
 
     /// Returns the upper median of the peers' reports, if enough of them have the field.
@@ -465,7 +465,7 @@ impl HealthMonitor {
 
     /// Applies the rule.
     fn is_degraded_by(&mut self, cause: DegradationCause) -> bool {
-        if !self.exceeds_floor(cause, 2) {
+        if !self.exceeds_threshold(cause, 2) {
             return false;
         }
         let default_delay = match cause {
@@ -482,7 +482,7 @@ impl HealthMonitor {
         tracing::debug!(?cause, ?delay, ?peer_delay, cpu_use = self.cpu_use.rate, "late");
         self.is_network_slow |=
             matches!(cause, SlowLink | PacketLoss) && history.compute_mean() <= max_delay;
-        delay > max_delay.max(self.get_floor(cause)) && !self.is_explained_by_load(cause)
+        delay > max_delay.max(self.get_threshold(cause)) && !self.is_explained_by_load(cause)
     }
 
     /// Applies the rule to the time that the event loop needs for its peers' amount of work. That
@@ -552,7 +552,7 @@ impl HealthMonitor {
         if !is_late && self.starved_since.is_none() && self.get_cause() != Some(SlowCpu) {
             return;
         }
-        let needs_disk_delay = self.exceeds_floor(SlowDisk, 2);
+        let needs_disk_delay = self.exceeds_threshold(SlowDisk, 2);
         let is_urgent = is_late && self.get_cause().is_none();
         let max_age = if is_urgent { REPORT_REFRESH_AGE } else { REPORT_LIFETIME / 2 };
         let usable = self.reports.iter().filter(|(time, _, report)| {
@@ -580,10 +580,10 @@ impl HealthMonitor {
         if matches!(self.get_cause(), Some(SlowLink | PacketLoss)) {
             self.prober.continue_series(now);
         }
-        let is_known = self.get_cause() == Some(SlowDisk) || self.exceeds_floor(SlowDisk, 3);
+        let is_known = self.get_cause() == Some(SlowDisk) || self.exceeds_threshold(SlowDisk, 3);
         let interval = if is_known { SLOW_DISK_PROBE_INTERVAL } else { DISK_PROBE_INTERVAL };
-        self.needs_disk_probe |=
-            (is_known || self.exceeds_floor(SlowDisk, 1)) && self.disk_idle_duration >= interval;
+        self.needs_disk_probe |= (is_known || self.exceeds_threshold(SlowDisk, 1))
+            && self.disk_idle_duration >= interval;
     }
 
     fn is_disk_idle(&self) -> bool {

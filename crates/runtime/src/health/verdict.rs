@@ -1,14 +1,14 @@
-//! Holds a degradation until the board has been on time for a probation, which doubles with each relapse.
+//! Holds a degradation until the board has been on time for a hold-down time, which doubles with each recurrence.
 
 use std::time::Duration;
 
 use cellswarm_types::{DegradationCause, Timestamp};
 
 /// Spans the gaps of a fault that recurs every 10 s.
-const MIN_PROBATION: Duration = Duration::from_secs(12);
-const MAX_PROBATION: Duration = Duration::from_secs(384);
-/// A degradation within this long after the end of the last one, plus its probation, is a relapse.
-const RELAPSE_WINDOW: Duration = Duration::from_secs(120);
+const MIN_HOLD_DOWN: Duration = Duration::from_secs(12);
+const MAX_HOLD_DOWN: Duration = Duration::from_secs(384);
+/// A degradation within this long after the end of the last one, plus its hold-down time, is a recurrence.
+const RECURRENCE_WINDOW: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 struct Episode {
@@ -20,7 +20,7 @@ struct Episode {
 #[derive(Default)]
 pub(super) struct Verdict {
     episode: Option<Episode>,
-    probation: Duration,
+    hold_down: Duration,
     recovered_at: Option<Timestamp>,
 }
 
@@ -30,15 +30,18 @@ impl Verdict {
         match (&mut self.episode, late_cause) {
             (None, None) => {}
             (None, Some(cause)) => {
-                let is_relapse = self
+                let is_recurrence = self
                     .recovered_at
-                    .is_some_and(|time| now - time < RELAPSE_WINDOW + self.probation);
-                self.probation =
-                    if is_relapse { MAX_PROBATION.min(2 * self.probation) } else { MIN_PROBATION };
+                    .is_some_and(|time| now - time < RECURRENCE_WINDOW + self.hold_down);
+                self.hold_down = if is_recurrence {
+                    MAX_HOLD_DOWN.min(2 * self.hold_down)
+                } else {
+                    MIN_HOLD_DOWN
+                };
                 self.episode = Some(Episode { cause, started_at: now, late_at: now });
             }
             (Some(episode), Some(cause)) => (episode.cause, episode.late_at) = (cause, now),
-            (Some(episode), None) if now - episode.late_at >= self.probation => {
+            (Some(episode), None) if now - episode.late_at >= self.hold_down => {
                 (self.episode, self.recovered_at) = (None, Some(now));
             }
             (Some(_), None) => {}
@@ -60,9 +63,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn probation_doubles_with_each_relapse_and_resets_after_a_healthy_period() {
+    fn hold_down_doubles_with_each_recurrence_and_resets_after_a_healthy_period() {
         let (mut verdict, mut now) = (Verdict::default(), Timestamp(0));
-        let mut measure_probation_seconds = |healthy_seconds| {
+        let mut measure_hold_down_seconds = |healthy_seconds| {
             now = now + Duration::from_secs(healthy_seconds);
             verdict.update_episode(now, Some(DegradationCause::SlowDisk));
             (1..).find(|_| {
@@ -71,7 +74,7 @@ mod tests {
                 verdict.get_cause().is_none()
             })
         };
-        let probations = [0, 10, 10, 10, 10, 10, 10, 600].map(&mut measure_probation_seconds);
-        assert_eq!(probations, [12, 24, 48, 96, 192, 384, 384, 12].map(Some));
+        let hold_downs = [0, 10, 10, 10, 10, 10, 10, 600].map(&mut measure_hold_down_seconds);
+        assert_eq!(hold_downs, [12, 24, 48, 96, 192, 384, 384, 12].map(Some));
     }
 }

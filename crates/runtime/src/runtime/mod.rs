@@ -20,7 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellswarm_membership::{Membership, ProfileError};
 use cellswarm_protocol::{
-    Environment, OfferedCall, OverloadPolicy, Protocol, ReplicaSummary, Screening,
+    Environment, OfferedCall, OverloadPolicy, Precheck, Protocol, ReplicaSummary,
 };
 use cellswarm_storage::{Command, Origin, StorageEvent};
 use cellswarm_transport::{SwarmKey, Transport};
@@ -184,8 +184,8 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// Returns `None` until the swarm is initialized.
-    pub fn screen_calls(&mut self, calls: &[OfferedCall]) -> Option<Screening> {
-        Some(self.protocol.as_mut()?.screen_calls(&mut self.context, calls))
+    pub fn precheck_calls(&mut self, calls: &[OfferedCall]) -> Option<Precheck> {
+        Some(self.protocol.as_mut()?.precheck_calls(&mut self.context, calls))
     }
 
     /// After `Ok`, ends in one [`Event::CallCompleted`] within the call's timeout.

@@ -18,7 +18,7 @@ impl<E: Engine> Runtime<E> {
     }
 
     /// Returns the answers to [`SubscriptionCommand::RequestUpdates`]. Call it after each batch.
-    pub fn take_deliveries(&mut self) -> Vec<(SubscriberId, UpdateResult)> {
-        self.protocol.as_mut().map(Protocol::take_deliveries).unwrap_or_default()
+    pub fn take_update_batches(&mut self) -> Vec<(SubscriberId, UpdateResult)> {
+        self.protocol.as_mut().map(Protocol::take_update_batches).unwrap_or_default()
     }
 }

@@ -618,7 +618,7 @@ fn slower_board_sheds_some_cells_without_oscillation() {
     site.finish_run(&[]);
 }
 
-/// The board is not saturated, so its inputs wait for less than the floor of `slow_cpu`.
+/// The board is not saturated, so its inputs wait for less than the threshold of `slow_cpu`.
 #[test]
 fn board_that_needs_four_times_as_long_for_its_work_loses_its_cells() {
     let mut site = Site::with_uniform_load(create_parameters(7), 25);
@@ -694,7 +694,7 @@ fn outage_of_a_board_is_no_degradation() {
 }
 
 #[test]
-fn cells_return_gradually_and_later_after_each_relapse() {
+fn cells_return_gradually_and_later_after_each_recurrence() {
     let mut site = Site::with_uniform_load(create_parameters(7), 10);
     let hosted_count = site.count_hosted_cells(3);
     let return_times = [(); 3].map(|()| {

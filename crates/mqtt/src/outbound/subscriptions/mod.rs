@@ -35,7 +35,7 @@ use super::filter_list::FilterList;
 use super::legacy_progress::LegacyRecord;
 use super::removed_filters::RemovedFilters;
 use super::zone_writer::ZoneWriter;
-use crate::connection::Link;
+use crate::connection::ConnectionContext;
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
 use crate::output_memory::MIN_FREE_BYTES;
@@ -66,7 +66,7 @@ struct Removal {
 }
 
 /// After a change of filters or routes, [`Self::apply_changes`] must precede the next event.
-pub struct Subscriptions {
+pub struct TopicSubscriptions {
     pub routes: Arc<RouteTable>,
     filters: FilterList,
     /// Set once the filters exceed [`UNCHARGED_FILTER_COUNT`].
@@ -121,8 +121,8 @@ fn find_entry<'a>(entries: &'a [(EntryKey, Bytes)], key: &EntryKey) -> Option<&'
     entries.iter().find(|(other, _)| other == key).map(|(_, value)| value)
 }
 
-fn create_removal(link: &Link, text: &str) -> FilterStart {
-    let clock = link.session.server.control.node().read_clock();
+fn create_removal(connection: &ConnectionContext, text: &str) -> FilterStart {
+    let clock = connection.session.server.control.node().read_clock();
     FilterStart::new_removal(hash_filter(text), StartTime::new(&clock))
 }
 
@@ -130,25 +130,25 @@ fn get_swarm_time(start: &Option<StartTime>) -> Option<SwarmTime> {
     start.map(|start| start.swarm_time)
 }
 
-impl Subscriptions {
-    pub fn new(link: &Link) -> Self {
-        let (server, terms) = (&link.session.server, &link.terms);
+impl TopicSubscriptions {
+    pub fn new(connection: &ConnectionContext) -> Self {
+        let (server, terms) = (&connection.session.server, &connection.terms);
         let start_time = StartTime::new(&server.control.node().read_clock());
-        let is_session_unknown = terms.is_resumed && !link.record.is_loaded();
+        let is_session_unknown = terms.is_resumed && !connection.record.is_loaded();
         Self {
             routes: server.get_routes(),
             filters: FilterList::default(),
             reservation: None,
             legacy: None,
-            zone_writer: ZoneWriter::new(link),
+            zone_writer: ZoneWriter::new(connection),
             start_time,
-            creation_time: link.now,
+            creation_time: connection.now,
             min_start: Some(start_time),
             min_stored_time: if is_session_unknown { 0 } else { start_time.swarm_time },
             copy_end: None,
             copy_time: 0,
             session_epoch: match is_session_unknown {
-                true => server.get_announcement(link.session.client_key).min_session_epoch,
+                true => server.get_announcement(connection.session.client_key).min_session_epoch,
                 false => terms.epoch,
             },
             is_epoch_stored: false,
@@ -180,8 +180,9 @@ impl Subscriptions {
     }
 
     /// Includes the cells of a removed route that may still have commands to report.
-    fn list_sources(&self, link: &Link, text: &str) -> Vec<CellSelector> {
-        let min_time = link.session.server.get_swarm_time().saturating_sub(COMMAND_RETENTION_MS);
+    fn list_sources(&self, connection: &ConnectionContext, text: &str) -> Vec<CellSelector> {
+        let min_time =
+            connection.session.server.get_swarm_time().saturating_sub(COMMAND_RETENTION_MS);
         let min_time = min_time.max(get_swarm_time(&self.min_start).unwrap_or(0));
         let removed = self
             .routes
@@ -194,29 +195,29 @@ impl Subscriptions {
                 .topic
                 .match_filter(filter, Captures::default())
                 .filter(|_| may_serve(route, filter))?;
-            resolve_source(route, &captures, &link.session.credential).ok()
+            resolve_source(route, &captures, &connection.session.credential).ok()
         });
         let current =
-            resolve_sources(&self.routes, &link.session.credential, text).unwrap_or_default();
+            resolve_sources(&self.routes, &connection.session.credential, text).unwrap_or_default();
         current.into_iter().chain(removed_sources).collect()
     }
 
     pub fn handle_subscribe(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         (feeds, delivery): (&mut Feeds, &mut Delivery),
         subscribe: Subscribe,
     ) {
         // The clocks of all nodes place this start after the SUBSCRIBE, and before the deadline.
-        let clock = link.session.server.control.node().read_clock();
+        let clock = connection.session.server.control.node().read_clock();
         let margin = clock.get_ordering_margin();
         let start = (StartTime::new(&clock.add_duration(margin)), Instant::now() + 2 * margin);
         let add_filter = |(text, options): &(_, SubscriptionOptions)| {
             let text: &str = AsRef::as_ref(text);
-            self.add_filter(link, (feeds, delivery), text, *options, start).unwrap_or_else(
+            self.add_filter(connection, (feeds, delivery), text, *options, start).unwrap_or_else(
                 |refusal| {
                     let reason = DropReason::new("subscription_refused", format!("{refusal:?}"));
-                    link.session.record_skipped_delivery(text, &reason);
+                    connection.session.record_skipped_delivery(text, &reason);
                     refusal
                 },
             )
@@ -229,18 +230,22 @@ impl Subscriptions {
             status,
         };
         self.acknowledgements.push(packet.into());
-        self.store_session_epoch(link);
-        self.store_zone(link);
+        self.store_session_epoch(connection);
+        self.store_zone(connection);
     }
 
-    fn store_session_epoch(&mut self, link: &mut Link) {
-        if link.record.is_loaded() && !std::mem::replace(&mut self.is_epoch_stored, true) {
-            link.record.put_entry(EntryKey::SessionEpoch, &self.session_epoch);
+    fn store_session_epoch(&mut self, connection: &mut ConnectionContext) {
+        if connection.record.is_loaded() && !std::mem::replace(&mut self.is_epoch_stored, true) {
+            connection.record.put_entry(EntryKey::SessionEpoch, &self.session_epoch);
         }
     }
 
     /// Charges the filters, and one more with `added_bytes` of text. Leaves room for events.
-    fn reserve_filter_memory(&mut self, link: &Link, added_bytes: Option<usize>) -> bool {
+    fn reserve_filter_memory(
+        &mut self,
+        connection: &ConnectionContext,
+        added_bytes: Option<usize>,
+    ) -> bool {
         let filter_count = self.filters.count_filters() + usize::from(added_bytes.is_some());
         if filter_count <= UNCHARGED_FILTER_COUNT {
             self.reservation = None;
@@ -249,7 +254,7 @@ impl Subscriptions {
         let text_bytes = self.filters.count_text_bytes() + added_bytes.unwrap_or(0);
         let byte_count = (filter_count - UNCHARGED_FILTER_COUNT)
             * (BYTES_PER_FILTER + text_bytes / filter_count);
-        let budget = &link.session.credential.memory.responses;
+        let budget = &connection.session.credential.memory.responses;
         let reservation =
             self.reservation.get_or_insert_with(|| budget.create_reservation(0).into());
         (added_bytes.is_none() || reservation.try_resize(byte_count + MIN_FREE_BYTES))
@@ -258,7 +263,7 @@ impl Subscriptions {
 
     fn add_filter(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         (feeds, delivery): (&mut Feeds, &mut Delivery),
         text: &str,
         requested: SubscriptionOptions,
@@ -267,7 +272,7 @@ impl Subscriptions {
         if !is_valid_subscription(text) {
             return Err(SubscribeAckReason::TopicFilterInvalid);
         }
-        let sources = resolve_sources(&self.routes, &link.session.credential, text)?;
+        let sources = resolve_sources(&self.routes, &connection.session.credential, text)?;
         let previous = self.filters.find_filter(text);
         let max_count = if is_under_memory_pressure() {
             MAX_FILTER_COUNT_UNDER_PRESSURE
@@ -276,14 +281,14 @@ impl Subscriptions {
         };
         if previous.is_none()
             && (self.filters.count_filters() >= max_count
-                || !self.reserve_filter_memory(link, Some(text.len())))
+                || !self.reserve_filter_memory(connection, Some(text.len())))
         {
             return Err(SubscribeAckReason::QuotaExceeded);
         }
         let options = FilterOptions {
             qos: requested.qos,
             // Otherwise the bridged broker would keep the first value as its retained message.
-            retains_as_published: requested.retain_as_published || link.packets.is_bridge(),
+            retains_as_published: requested.retain_as_published || connection.packets.is_bridge(),
             receives_current_values: requested.retain_handling != RetainHandling::NoAtSubscribe,
         };
         let number = feeds.get_next_number();
@@ -295,7 +300,7 @@ impl Subscriptions {
         let was_removed = self.cancel_removal(text);
         if was_removed && !self.removed_filters.is_empty() {
             self.removed_filters.cancel_removal(hash_filter(text));
-            self.store_removed_filters(link);
+            self.store_removed_filters(connection);
         }
         let (mut is_started, mut is_changed) = (false, true);
         if let Some(Filter { state, start_time, .. }) = previous {
@@ -319,10 +324,10 @@ impl Subscriptions {
             filter.state.replay_number =
                 previous.as_ref().map_or(0, |previous| previous.state.replay_number);
         }
-        let has_queue = link.record.is_persistent() && options.qos != QoS::AtMostOnce;
+        let has_queue = connection.record.is_persistent() && options.qos != QoS::AtMostOnce;
         if is_changed {
             let stored = StoredFilter { options, start_time: filter.start_time };
-            self.revision = link.record.put_entry(EntryKey::Filter(text.into()), &stored);
+            self.revision = connection.record.put_entry(EntryKey::Filter(text.into()), &stored);
             self.mark_zone_copy_outdated();
         }
         if !is_started {
@@ -330,8 +335,12 @@ impl Subscriptions {
             let has_pattern = sources.iter().any(|cells| matches!(cells, CellSelector::Pattern(_)));
             self.awaits_start |= has_queue || has_pattern;
             // Consumers may have this filter from a connection whose SUBSCRIBE never reached the record.
-            if has_queue && has_pattern && link.terms.is_resumed && link.record.is_loaded() {
-                self.add_pending_removal(link, text);
+            if has_queue
+                && has_pattern
+                && connection.terms.is_resumed
+                && connection.record.is_loaded()
+            {
+                self.add_pending_removal(connection, text);
                 self.removed_filters.commit_removal(hash_filter(text));
             }
             self.start_deadline = self.start_deadline.max(Some(start_deadline));
@@ -369,21 +378,25 @@ impl Subscriptions {
         self.removals.iter_mut().map(cancel).sum::<usize>() > 0
     }
 
-    pub fn handle_unsubscribe(&mut self, link: &mut Link, unsubscribe: Unsubscribe) {
+    pub fn handle_unsubscribe(
+        &mut self,
+        connection: &mut ConnectionContext,
+        unsubscribe: Unsubscribe,
+    ) {
         let mut revision = self.removals.back().map(|removal| removal.revision).unwrap_or_default();
         let (mut texts, mut status) = (Vec::new(), Vec::new());
         for text in &unsubscribe.topic_filters {
             let filter = self.filters.find_filter(text);
             let is_present = filter.is_some();
-            if link.record.is_persistent()
+            if connection.record.is_persistent()
                 && filter.is_some_and(|filter| filter.state.options.qos != QoS::AtMostOnce)
             {
-                self.add_pending_removal(link, text);
+                self.add_pending_removal(connection, text);
             }
             // An earlier connection may have ended before the cells stored its removal of the filter.
-            let may_be_stored = !link.record.is_loaded() || !self.removed_filters.is_empty();
+            let may_be_stored = !connection.record.is_loaded() || !self.removed_filters.is_empty();
             if is_present || (may_be_stored && is_valid_filter(text)) {
-                revision = link.record.delete_entry(EntryKey::Filter(text.to_string()));
+                revision = connection.record.delete_entry(EntryKey::Filter(text.to_string()));
                 texts.push(Box::from(&**text));
             }
             status.push(match is_present {
@@ -395,38 +408,42 @@ impl Subscriptions {
         let acknowledgement =
             UnsubscribeAck { packet_id, properties: Vec::new(), reason_string: None, status };
         self.removals.push_back(Removal { revision, texts, acknowledgement });
-        if !link.record.is_persistent() {
+        if !connection.record.is_persistent() {
             // A SUBSCRIBE that follows at once starts a new filter.
-            self.remove_committed_filters(link, None);
+            self.remove_committed_filters(connection, None);
         }
     }
 
-    fn add_pending_removal(&mut self, link: &mut Link, text: &str) {
+    fn add_pending_removal(&mut self, connection: &mut ConnectionContext, text: &str) {
         if get_group(text).is_none() {
-            let sources = self.list_sources(link, text);
+            let sources = self.list_sources(connection, text);
             let has_pattern = sources.iter().any(|cells| matches!(cells, CellSelector::Pattern(_)));
-            self.removed_filters.add_pending(create_removal(link, text), has_pattern);
-            self.store_removed_filters(link);
+            self.removed_filters.add_pending(create_removal(connection, text), has_pattern);
+            self.store_removed_filters(connection);
         }
     }
 
-    fn store_removed_filters(&self, link: &mut Link) {
-        if link.record.is_loaded() {
-            link.record.put_entry(EntryKey::RemovedFilters, self.removed_filters.get_entry());
+    fn store_removed_filters(&self, connection: &mut ConnectionContext) {
+        if connection.record.is_loaded() {
+            connection.record.put_entry(EntryKey::RemovedFilters, self.removed_filters.get_entry());
         }
     }
 
-    fn remove_committed_filters(&mut self, link: &Link, mut delivery: Option<&mut Delivery>) {
+    fn remove_committed_filters(
+        &mut self,
+        connection: &ConnectionContext,
+        mut delivery: Option<&mut Delivery>,
+    ) {
         let committed = self
             .removals
             .iter_mut()
-            .take_while(|removal| link.record.is_committed(removal.revision));
+            .take_while(|removal| connection.record.is_committed(removal.revision));
         for text in Vec::from_iter(committed.flat_map(|removal| std::mem::take(&mut removal.texts)))
         {
             if self.filters.replace_filter(&text, None).is_some() {
                 self.mark_zone_copy_outdated();
             }
-            let sources = self.list_sources(link, &text);
+            let sources = self.list_sources(connection, &text);
             let has_queue = !self.removed_filters.is_empty();
             if let Some(delivery) =
                 delivery.as_mut().filter(|_| has_queue && get_group(&text).is_none())
@@ -434,29 +451,30 @@ impl Subscriptions {
                 let removal = self.removed_filters.commit_removal(hash_filter(&text));
                 delivery.unregister_filter(
                     &sources,
-                    removal.unwrap_or_else(|| create_removal(link, &text)),
+                    removal.unwrap_or_else(|| create_removal(connection, &text)),
                 );
             }
-            self.release_sources(link, sources);
+            self.release_sources(connection, sources);
         }
     }
 
-    fn release_sources(&mut self, link: &Link, sources: Vec<CellSelector>) {
+    fn release_sources(&mut self, connection: &ConnectionContext, sources: Vec<CellSelector>) {
         self.released_sources.extend(sources);
         let filter_count = self.filters.count_filters().saturating_sub(UNCHARGED_FILTER_COUNT);
-        self.sweep_time.get_or_insert(link.now + SWEEP_DELAY_PER_FILTER * filter_count as u32);
+        self.sweep_time
+            .get_or_insert(connection.now + SWEEP_DELAY_PER_FILTER * filter_count as u32);
         self.has_changes = true;
     }
 
     /// Adds the filters of a copy of a record that is not loaded.
     pub fn load_copy(
         &mut self,
-        link: &Link,
+        connection: &ConnectionContext,
         feeds: &mut Feeds,
         copy: &RecordCopy,
         source: FilterSource,
     ) -> Result<(), CellError> {
-        self.load_entries(link, feeds, &copy.entries, source)?;
+        self.load_entries(connection, feeds, &copy.entries, source)?;
         self.mark_zone_copy_outdated();
         let starts = self
             .filters
@@ -470,43 +488,43 @@ impl Subscriptions {
 
     pub fn load_record(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         feeds: &mut Feeds,
         entries: &[(EntryKey, Bytes)],
     ) -> Result<(), CellError> {
-        self.session_epoch = link.terms.epoch;
-        let migration_time = self.load_entries(link, feeds, entries, FilterSource::Record)?;
+        self.session_epoch = connection.terms.epoch;
+        let migration_time = self.load_entries(connection, feeds, entries, FilterSource::Record)?;
         self.is_epoch_stored = find_entry(entries, &EntryKey::SessionEpoch).is_some();
         if let Some(time) = migration_time.filter(|_| !self.is_epoch_stored) {
-            link.record.put_entry(EntryKey::MigrationTime, &time);
+            connection.record.put_entry(EntryKey::MigrationTime, &time);
         } else if !self.is_epoch_stored {
             // The session has begun while its zone was cut off.
             let epoch = self.zone_writer.as_ref().and_then(|writer| writer.session_epoch);
             self.session_epoch = epoch.unwrap_or(self.session_epoch);
         }
-        ZoneWriter::load_record(&mut self.zone_writer, link, entries);
-        self.store_zone(link);
-        for key in link.record.take_deleted_keys() {
+        ZoneWriter::load_record(&mut self.zone_writer, connection, entries);
+        self.store_zone(connection);
+        for key in connection.record.take_deleted_keys() {
             if let EntryKey::Filter(text) = key
                 && self
                     .removals
                     .iter()
                     .any(|removal| removal.texts.iter().any(|other| **other == text))
             {
-                self.add_pending_removal(link, &text);
+                self.add_pending_removal(connection, &text);
             }
         }
         if self.filters.count_filters() > 0 {
-            self.store_session_epoch(link);
+            self.store_session_epoch(connection);
         }
         for (key, _) in entries {
             let is_expired = self.legacy.is_none()
                 && (key.is_legacy_progress() || *key == EntryKey::MigrationTime);
             if is_expired || key.is_obsolete() {
-                link.record.delete_entry(key.clone());
+                connection.record.delete_entry(key.clone());
             }
         }
-        self.reserve_filter_memory(link, None);
+        self.reserve_filter_memory(connection, None);
         Ok(())
     }
 
@@ -514,7 +532,7 @@ impl Subscriptions {
     /// an earlier release has written them.
     fn load_entries(
         &mut self,
-        link: &Link,
+        connection: &ConnectionContext,
         feeds: &mut Feeds,
         entries: &[(EntryKey, Bytes)],
         source: FilterSource,
@@ -545,7 +563,7 @@ impl Subscriptions {
                         state: FilterState { start_number, replay_number, .. }, ..
                     }) => state = FilterState { start_number, replay_number, ..state },
                     None => self
-                        .list_sources(link, text)
+                        .list_sources(connection, text)
                         .into_iter()
                         .for_each(|cells| feeds.request_feed(cells)),
                 }
@@ -558,7 +576,7 @@ impl Subscriptions {
         }
         self.filters = FilterList::new(filters.into_values().collect());
         for text in copied.keys() {
-            self.release_sources(link, self.list_sources(link, text));
+            self.release_sources(connection, self.list_sources(connection, text));
         }
         self.has_changes = true;
         let stored_epoch = find_entry(entries, &EntryKey::SessionEpoch)
@@ -585,8 +603,8 @@ impl Subscriptions {
     }
 
     /// Adopts the current routes. A filter that gains or loses a route gets its current values.
-    pub fn refresh_routes(&mut self, link: &Link, feeds: &mut Feeds) {
-        let previous = std::mem::replace(&mut self.routes, link.session.server.get_routes());
+    pub fn refresh_routes(&mut self, connection: &ConnectionContext, feeds: &mut Feeds) {
+        let previous = std::mem::replace(&mut self.routes, connection.session.server.get_routes());
         if previous.list_event_routes().eq(self.routes.list_event_routes()) {
             return;
         }
@@ -600,11 +618,11 @@ impl Subscriptions {
                 || has_other_route(&self.routes, &previous, text)
             {
                 state.replay_number = feeds.get_next_number();
-                self.list_sources(link, text)
+                self.list_sources(connection, text)
                     .into_iter()
                     .for_each(|cells| feeds.request_feed(cells));
-                let released = resolve_sources(&previous, &link.session.credential, text);
-                self.release_sources(link, released.unwrap_or_default());
+                let released = resolve_sources(&previous, &connection.session.credential, text);
+                self.release_sources(connection, released.unwrap_or_default());
             }
         }
         (self.filters, self.has_changes) = (FilterList::new(filters), true);
@@ -613,14 +631,14 @@ impl Subscriptions {
     /// Starts and ends feeds to match the filters. Returns true if events may now be selected differently.
     pub fn apply_changes(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         feeds: &mut Feeds,
         delivery: &mut Delivery,
     ) -> bool {
-        self.remove_committed_filters(link, Some(delivery));
-        self.was_isolated |=
-            !link.record.is_loaded() && link.session.server.control.node().is_in_minority();
-        if self.stale_routes_time.get().is_some() && !self.has_stale_routes(link) {
+        self.remove_committed_filters(connection, Some(delivery));
+        self.was_isolated |= !connection.record.is_loaded()
+            && connection.session.server.control.node().is_in_minority();
+        if self.stale_routes_time.get().is_some() && !self.has_stale_routes(connection) {
             self.stale_routes_time.set(None);
             self.has_changes = true;
         }
@@ -633,33 +651,33 @@ impl Subscriptions {
                 });
                 is_routed
                     && self
-                        .match_event(link, cell, &fallback.event)
+                        .match_event(connection, cell, &fallback.event)
                         .iter()
                         .all(|other| other.topic != fallback.topic)
             });
         }
-        if self.sweep_time.take_if(|time| *time <= link.now).is_some() {
+        if self.sweep_time.take_if(|time| *time <= connection.now).is_some() {
             let sources = self
                 .filters
                 .list_filters()
-                .flat_map(|filter| self.list_sources(link, &filter.text));
+                .flat_map(|filter| self.list_sources(connection, &filter.text));
             let required = sources.map(|cells| (cells.compute_id(), cells)).collect();
             feeds.retain_feeds(delivery, &required, &std::mem::take(&mut self.released_sources));
-            self.reserve_filter_memory(link, None);
+            self.reserve_filter_memory(connection, None);
         }
-        self.sweep_time.inspect(|&time| link.request_wake(time));
+        self.sweep_time.inspect(|&time| connection.request_wake(time));
         // A deleted cell may have dropped commands of the session, or have ended values of its bridge.
         feeds.start_feeds(
-            link,
+            connection,
             delivery,
-            link.record.is_persistent().then_some(self.min_stored_time),
+            connection.record.is_persistent().then_some(self.min_stored_time),
         );
         std::mem::take(&mut self.has_changes)
     }
 
     /// True if the peers of this node may know routes that it lacks.
-    fn has_stale_routes(&self, link: &Link) -> bool {
-        let node = link.session.server.control.node();
+    fn has_stale_routes(&self, connection: &ConnectionContext) -> bool {
+        let node = connection.session.server.control.node();
         self.depends_on_routes
             && node
                 .get_required_catalog_version()
@@ -671,11 +689,14 @@ impl Subscriptions {
     }
 
     /// Returns the parts of a [`cellswarm_delivery::Uncertainty`].
-    pub fn get_uncertainty(&self, link: &Link) -> Option<(Instant, Option<StartTime>)> {
-        let lacks_filters = link.terms.is_resumed && !link.record.is_loaded();
+    pub fn get_uncertainty(
+        &self,
+        connection: &ConnectionContext,
+    ) -> Option<(Instant, Option<StartTime>)> {
+        let lacks_filters = connection.terms.is_resumed && !connection.record.is_loaded();
         let filters = lacks_filters.then_some((self.creation_time, self.copy_end));
-        let routes = self.has_stale_routes(link).then(|| {
-            let since = self.stale_routes_time.get().unwrap_or(link.now);
+        let routes = self.has_stale_routes(connection).then(|| {
+            let since = self.stale_routes_time.get().unwrap_or(connection.now);
             self.stale_routes_time.set(Some(since));
             (since, self.min_start)
         });
@@ -693,7 +714,12 @@ impl Subscriptions {
             && self.legacy.as_ref().is_none_or(|legacy| legacy.may_miss_command(cell, record))
     }
 
-    pub fn match_event(&self, link: &Link, cell: &CellName, event: &Event) -> Vec<Match> {
+    pub fn match_event(
+        &self,
+        connection: &ConnectionContext,
+        cell: &CellName,
+        event: &Event,
+    ) -> Vec<Match> {
         let removed = self.routes.removed_routes.iter().filter(|_| !event.is_retained);
         let removed = removed.map(|removed| (&removed.route, Some(removed.removal.time)));
         let routes = self.routes.list_event_routes().map(|route| (route, None)).chain(removed);
@@ -716,7 +742,7 @@ impl Subscriptions {
                         source.map(|cells| cells.compute_id()),
                     )
                 });
-                let mut description = self.describe_filter(link, &filter);
+                let mut description = self.describe_filter(connection, &filter);
                 description.has_single_cell = description.may_be_removed && {
                     let captures = route.topic.match_filter(text, Captures::default());
                     let source = captures.and_then(|captures| select_cells(route, &captures));
@@ -737,10 +763,10 @@ impl Subscriptions {
 
     fn describe_filter(
         &self,
-        link: &Link,
+        connection: &ConnectionContext,
         Filter { text, state, start_time }: &Filter,
     ) -> FilterMatch {
-        let (record, node) = (&link.record, link.session.server.control.node());
+        let (record, node) = (&connection.record, connection.session.server.control.node());
         let qos = match state.options.qos {
             QoS::AtMostOnce => Qos::AtMostOnce,
             QoS::AtLeastOnce => Qos::AtLeastOnce,
@@ -758,7 +784,7 @@ impl Subscriptions {
                 Qos::AtMostOnce => !record.is_loaded() || !record.is_committed(self.revision),
                 _ => {
                     !record.is_loaded()
-                        && link.terms.is_resumed
+                        && connection.terms.is_resumed
                         && state.source == FilterSource::Client
                 }
             },
@@ -779,54 +805,60 @@ impl Subscriptions {
     /// only for the clocks, the record or a registration, which is brief, so that events can follow it.
     pub fn send_acknowledgements(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         feeds: &Feeds,
         is_registering: bool,
     ) -> bool {
-        if let Some(deadline) = self.start_deadline.filter(|&deadline| link.now < deadline) {
-            link.request_wake(deadline);
+        if let Some(deadline) = self.start_deadline.filter(|&deadline| connection.now < deadline) {
+            connection.request_wake(deadline);
         }
         if self.stale_routes_time.get().is_some() {
-            link.request_wake(link.now + POLL_INTERVAL);
+            connection.request_wake(connection.now + POLL_INTERVAL);
         }
         if !self.acknowledgements.is_empty() {
             if feeds.is_starting() {
                 return false;
-            } else if (self.awaits_start && self.is_filter_starting(link.now))
+            } else if (self.awaits_start && self.is_filter_starting(connection.now))
                 || is_registering
-                || self.zone_writer.as_ref().is_some_and(|writer| writer.is_writing(link.now))
-                || !(link.record.is_committed(self.revision)
-                    || link.record.is_unavailable(link.now))
+                || self.zone_writer.as_ref().is_some_and(|writer| writer.is_writing(connection.now))
+                || !(connection.record.is_committed(self.revision)
+                    || connection.record.is_unavailable(connection.now))
             {
                 return true;
             }
-            if self.start_deadline.take().is_some() && link.throttled_since.is_some() {
-                link.request_wake(link.now);
+            if self.start_deadline.take().is_some() && connection.throttled_since.is_some() {
+                connection.request_wake(connection.now);
             }
             self.awaits_start = false;
             std::mem::take(&mut self.acknowledgements)
                 .into_iter()
-                .for_each(|packet| _ = link.packets.queue_packet(packet));
+                .for_each(|packet| _ = connection.packets.queue_packet(packet));
         }
         false
     }
 
     /// An UNSUBACK is sent once the record, its zones and the filter's cells have stored the removal.
-    pub fn acknowledge_removals(&mut self, link: &mut Link, delivery: &Delivery) {
+    pub fn acknowledge_removals(
+        &mut self,
+        connection: &mut ConnectionContext,
+        delivery: &Delivery,
+    ) {
         while let Some(removal) = self.removals.front()
             && self.acknowledgements.is_empty()
             && removal.texts.is_empty()
-            && link.record.is_committed(removal.revision)
+            && connection.record.is_committed(removal.revision)
             && !delivery.is_unregistering()
             && (self.removed_filters.is_empty()
                 || self.zone_writer.as_ref().is_none_or(|writer| writer.is_settled()))
         {
             // The majority of a partition sends commands to the filters in its copy of the record.
-            if link.record.is_persistent() && link.session.server.control.node().may_be_isolated() {
-                link.request_wake(link.now + POLL_INTERVAL);
+            if connection.record.is_persistent()
+                && connection.session.server.control.node().may_be_isolated()
+            {
+                connection.request_wake(connection.now + POLL_INTERVAL);
                 break;
             } else if let Some(removal) = self.removals.pop_front() {
-                link.packets.queue_packet(Packet::from(removal.acknowledgement));
+                connection.packets.queue_packet(Packet::from(removal.acknowledgement));
             }
         }
     }

@@ -6,18 +6,18 @@ use bytes::Bytes;
 use cellswarm_types::{CellError, ClockInstant, SwarmTime};
 use futures_util::future::BoxFuture;
 
-use super::Subscriptions;
-use crate::connection::Link;
+use super::TopicSubscriptions;
+use crate::connection::ConnectionContext;
 use crate::outbound::feeds::Feeds;
 use crate::outbound::filter::{Filter, FilterSource};
 use crate::session_store::{EntryKey, RecordCopy, ZoneCopy, encode_value};
 use crate::termination::MAX_SESSION_EXPIRY_SECONDS;
 
-impl Subscriptions {
+impl TopicSubscriptions {
     /// Adds the filters of `copy`. Those that the record may lack are stored there, as after a SUBSCRIBE.
     pub fn load_zone_copy(
         &mut self,
-        link: &mut Link,
+        connection: &mut ConnectionContext,
         feeds: &mut Feeds,
         ZoneCopy { session_epoch, complete_time, filters, mut entries, .. }: ZoneCopy,
     ) -> Result<(), CellError> {
@@ -28,10 +28,11 @@ impl Subscriptions {
         entries.push((EntryKey::SessionEpoch, encode_value(&session_epoch)));
         let copy =
             RecordCopy { entries, is_complete: complete_time > 0, connection_time: complete_time };
-        self.load_copy(link, feeds, &copy, FilterSource::Zone)?;
+        self.load_copy(connection, feeds, &copy, FilterSource::Zone)?;
         for (text, stored, source) in filters {
             if source.is_from_client() {
-                self.revision = link.record.put_entry(EntryKey::Filter(text.to_string()), &stored);
+                self.revision =
+                    connection.record.put_entry(EntryKey::Filter(text.to_string()), &stored);
             }
             if source != FilterSource::Zone
                 && let Some(mut filter) = self.filters.find_filter(&text)
@@ -47,10 +48,10 @@ impl Subscriptions {
     }
 
     /// Makes a loaded record name this node's zone, before that gets a filter.
-    pub(super) fn store_zone(&mut self, link: &mut Link) {
-        let writer = self.zone_writer.as_mut().filter(|_| link.record.is_loaded());
+    pub(super) fn store_zone(&mut self, connection: &mut ConnectionContext) {
+        let writer = self.zone_writer.as_mut().filter(|_| connection.record.is_loaded());
         if let Some(zone) = writer.and_then(|writer| writer.take_unrecorded_zone()) {
-            self.revision = link.record.put_entry(EntryKey::Zone(zone), &());
+            self.revision = connection.record.put_entry(EntryKey::Zone(zone), &());
         }
     }
 
@@ -72,33 +73,38 @@ impl Subscriptions {
     }
 
     /// Writes the filters to the zone once the record has them, or does not answer.
-    pub fn poll_zone_copy(&mut self, context: &mut Context, link: &mut Link) {
+    pub fn poll_zone_copy(&mut self, context: &mut Context, connection: &mut ConnectionContext) {
         let Some(writer) = &mut self.zone_writer else { return };
-        writer.poll_requests(context, link);
+        writer.poll_requests(context, connection);
         if writer.needs_write()
-            && (link.record.is_committed(self.revision) || link.record.is_unavailable(link.now))
+            && (connection.record.is_committed(self.revision)
+                || connection.record.is_unavailable(connection.now))
         {
-            self.start_zone_write(link, None);
-            self.poll_zone_copy(context, link);
+            self.start_zone_write(connection, None);
+            self.poll_zone_copy(context, connection);
         }
     }
 
     /// Returns the last write of a connection that has ended.
     pub fn finish_zone_copy(
         &mut self,
-        link: &Link,
+        connection: &ConnectionContext,
     ) -> Option<BoxFuture<'static, Result<(), CellError>>> {
-        let may_expire = link.terms.expiry_seconds < MAX_SESSION_EXPIRY_SECONDS;
+        let may_expire = connection.terms.expiry_seconds < MAX_SESSION_EXPIRY_SECONDS;
         if self.zone_writer.as_ref()?.is_outdated || may_expire {
-            let time = link.session.server.control.node().read_clock().get_instant();
-            self.start_zone_write(link, may_expire.then_some(time));
+            let time = connection.session.server.control.node().read_clock().get_instant();
+            self.start_zone_write(connection, may_expire.then_some(time));
         }
         self.zone_writer.as_mut()?.take_write()
     }
 
-    fn start_zone_write(&mut self, link: &Link, disconnect_time: Option<ClockInstant>) {
+    fn start_zone_write(
+        &mut self,
+        connection: &ConnectionContext,
+        disconnect_time: Option<ClockInstant>,
+    ) {
         let Some(writer) = &mut self.zone_writer else { return };
-        let (record, terms) = (&link.record, &link.terms);
+        let (record, terms) = (&connection.record, &connection.terms);
         let removal = (!self.removed_filters.is_empty())
             .then(|| (EntryKey::RemovedFilters, self.removed_filters.encode_committed()));
         let copy = ZoneCopy {
@@ -123,6 +129,11 @@ impl Subscriptions {
             true => self.start_time.swarm_time,
             false => self.copy_time,
         };
-        writer.start_write(link, copy, self.filters.list_filters().map(add_source), complete_time);
+        writer.start_write(
+            connection,
+            copy,
+            self.filters.list_filters().map(add_source),
+            complete_time,
+        );
     }
 }

@@ -19,7 +19,7 @@ use cellswarm_types::{Ballot, RecordUpdate, ReplicaId, Timestamp, ValueId, Value
 
 use crate::context::Context;
 use crate::message::{Accept, RegisterMessage};
-use crate::record::{Record, get_quorum_value};
+use crate::record::{ReplicaRecord, get_quorum_value};
 
 /// The retransmission timeout while a commit waits. It exceeds a commit window plus a slow fsync.
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,7 +34,7 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(180);
 /// Once a commit has waited for this long, a catch-up is no longer background work.
 const URGENT_OFFER_DELAY: Duration = Duration::from_millis(500);
 /// A larger retransmission is replaced by a probe, because only the acknowledgement may be lost.
-const MAX_BLIND_RETRANSMISSION_BYTES: usize = 1000;
+const MAX_UNPROBED_RETRANSMISSION_BYTES: usize = 1000;
 
 struct Batch {
     base: ValueId,
@@ -92,7 +92,7 @@ impl Prefetch for Replication {
 }
 
 impl Replication {
-    pub fn new(record: &Record, ballot: Ballot, adopted: ValueId) -> Self {
+    pub fn new(record: &ReplicaRecord, ballot: Ballot, adopted: ValueId) -> Self {
         let followers = record.config().members.iter().map(|&replica| Follower {
             replica,
             acknowledged: None,
@@ -185,7 +185,7 @@ impl Replication {
 
     /// True if the next commit may need a message of several packets.
     pub fn needs_transfer(&self) -> bool {
-        self.chain_bytes > MAX_BLIND_RETRANSMISSION_BYTES
+        self.chain_bytes > MAX_UNPROBED_RETRANSMISSION_BYTES
             || self.followers.iter().any(|follower| follower.needs_snapshot)
     }
 
@@ -193,7 +193,7 @@ impl Replication {
     pub fn propose(
         &mut self,
         context: &mut Context,
-        record: &mut Record,
+        record: &mut ReplicaRecord,
         version: Version,
         status: ValueStatus,
         delta: Bytes,
@@ -239,7 +239,7 @@ impl Replication {
     pub fn handle_accepted(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         rank: usize,
         version: Version,
     ) {
@@ -263,7 +263,7 @@ impl Replication {
         if committed > self.committed {
             if let Some(batch) = self.chain.iter().rfind(|batch| Some(batch.version) == committed) {
                 let (now, duration) = (context.now, context.now - batch.proposed_at);
-                if batch.delta.len() <= MAX_BLIND_RETRANSMISSION_BYTES {
+                if batch.delta.len() <= MAX_UNPROBED_RETRANSMISSION_BYTES {
                     context.node.commit_times.record_commit(now, duration);
                 } else if batch.delta.len() > super::large_writes::MAX_SMALL_EFFECT_BYTES {
                     context.node.scheduler.large_writes.record_commit(now, duration);
@@ -280,7 +280,7 @@ impl Replication {
     pub fn handle_behind(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         rank: usize,
         accepted: ValueId,
     ) {
@@ -318,13 +318,18 @@ impl Replication {
         }
     }
 
-    pub fn handle_missing_record(&mut self, context: &mut Context, record: &Record, rank: usize) {
+    pub fn handle_missing_record(
+        &mut self,
+        context: &mut Context,
+        record: &ReplicaRecord,
+        rank: usize,
+    ) {
         self.followers[rank].lacks_record = true;
         self.offer_snapshot(context, record, rank);
     }
 
     /// Starts the catch-up of a follower whose value is not in the chain, or that has no record.
-    pub fn offer_snapshot(&mut self, context: &mut Context, record: &Record, rank: usize) {
+    pub fn offer_snapshot(&mut self, context: &mut Context, record: &ReplicaRecord, rank: usize) {
         let follower = &mut self.followers[rank];
         if follower.waiting_since.is_none() {
             return;
@@ -345,7 +350,7 @@ impl Replication {
     }
 
     /// True if commits need a follower that lags.
-    fn is_catch_up_urgent(&self, context: &Context, record: &Record) -> bool {
+    fn is_catch_up_urgent(&self, context: &Context, record: &ReplicaRecord) -> bool {
         let streaming = self
             .followers
             .iter()
@@ -357,7 +362,7 @@ impl Replication {
     }
 
     /// Asks the follower at `rank` for its value, and resumes retransmission to it.
-    pub fn resume_catch_up(&mut self, context: &mut Context, record: &Record, rank: usize) {
+    pub fn resume_catch_up(&mut self, context: &mut Context, record: &ReplicaRecord, rank: usize) {
         let follower = &mut self.followers[rank];
         if follower.waiting_since.is_some() && follower.replica != self.ballot.proposer {
             follower.retry_count = follower.retry_count.min(1);
@@ -368,7 +373,11 @@ impl Replication {
     }
 
     /// Retransmits what is due, and returns the time of the next retransmission.
-    pub fn retransmit(&mut self, context: &mut Context, record: &Record) -> Option<Timestamp> {
+    pub fn retransmit(
+        &mut self,
+        context: &mut Context,
+        record: &ReplicaRecord,
+    ) -> Option<Timestamp> {
         for rank in 0..self.followers.len() {
             if self
                 .get_retry_time(context, &self.followers[rank])
@@ -406,7 +415,7 @@ impl Replication {
                 let base = acknowledged
                     .or(self.chain.front().map(|batch| batch.base))
                     .unwrap_or(self.proposed);
-                self.send_accept(context, record, rank, base, MAX_BLIND_RETRANSMISSION_BYTES);
+                self.send_accept(context, record, rank, base, MAX_UNPROBED_RETRANSMISSION_BYTES);
                 context.node.statistics.retransmissions_total += 1;
             }
             self.trim_chain(context);
@@ -442,7 +451,7 @@ impl Replication {
     }
 
     /// A small `Accept` would overtake a large one and find a gap, so it waits for the transfer.
-    fn send_unsent(&mut self, context: &mut Context, record: &Record, rank: usize) {
+    fn send_unsent(&mut self, context: &mut Context, record: &ReplicaRecord, rank: usize) {
         let Follower { replica, sent, .. } = self.followers[rank];
         if sent == self.proposed {
             return;
@@ -465,7 +474,7 @@ impl Replication {
     fn send_accept(
         &mut self,
         context: &mut Context,
-        record: &Record,
+        record: &ReplicaRecord,
         rank: usize,
         base: ValueId,
         max_bytes: usize,
@@ -478,7 +487,7 @@ impl Replication {
 
     /// Returns the deltas from `base` on. If they are gone or exceed `max_bytes`, returns an empty
     /// `Accept` instead, which a follower answers with `Accepted` or `Behind`.
-    fn create_accept(&self, record: &Record, base: ValueId, max_bytes: usize) -> Accept {
+    fn create_accept(&self, record: &ReplicaRecord, base: ValueId, max_bytes: usize) -> Accept {
         let (base, delta) = match self.concatenate_deltas(base, max_bytes) {
             Some(delta) => (base, delta),
             None => (self.proposed, Bytes::new()),

@@ -12,14 +12,19 @@ use smallvec::SmallVec;
 
 use super::Replication;
 use crate::context::Context;
-use crate::record::Record;
+use crate::record::ReplicaRecord;
 
 /// A smaller delta shares a packet with those of other cells.
 const MIN_RELAYED_BYTES: usize = 700;
 
 impl Replication {
     /// Chooses the pairs for a proposal of `delta_bytes`.
-    pub(super) fn update_relays(&mut self, context: &Context, record: &Record, delta_bytes: usize) {
+    pub(super) fn update_relays(
+        &mut self,
+        context: &Context,
+        record: &ReplicaRecord,
+        delta_bytes: usize,
+    ) {
         if delta_bytes < MIN_RELAYED_BYTES {
             // A direct `Accept` would overtake a relayed one that is still on its way.
             let settled =

@@ -80,23 +80,23 @@ pub(crate) fn compute_max_run_delay(remaining_time: Duration) -> Duration {
 }
 
 /// The ingress of a request, and its number there.
-pub(crate) type DeliveryKey = (ReplicaId, RequestNumber);
+pub(crate) type InboundKey = (ReplicaId, RequestNumber);
 
 /// The deliveries that this node's replicas and proxies hold.
 #[derive(Default)]
-pub(crate) struct DeliveryRegistry {
-    keys: FxHashSet<DeliveryKey>,
+pub(crate) struct InboundRegistry {
+    keys: FxHashSet<InboundKey>,
     memory: RequestMemory,
 }
 
-impl DeliveryRegistry {
+impl InboundRegistry {
     pub fn count_requests(&self) -> usize {
         self.keys.len()
     }
 }
 
 /// Must end through `reply` or `relay`, which release its registry entry.
-pub(crate) struct Delivery {
+pub(crate) struct InboundRequest {
     pub forwarded: Box<ForwardedRequest>,
     pub received_at: Timestamp,
     pub feedback: Feedback,
@@ -106,7 +106,7 @@ pub(crate) struct Delivery {
     is_registered: bool,
 }
 
-impl Delivery {
+impl InboundRequest {
     pub fn new(sender: ReplicaId, forwarded: Box<ForwardedRequest>, now: Timestamp) -> Self {
         crate::request_trace::trace_request("received", &forwarded.request);
         Self {
@@ -123,7 +123,7 @@ impl Delivery {
     pub fn register(mut self, context: &mut Context) -> Option<Self> {
         let reply_key = self.forwarded.number.get_reply_transfer_key();
         let is_remote = self.sender != context.local_replica();
-        let registry = &mut context.node.deliveries;
+        let registry = &mut context.node.inbound_requests;
         let request = &self.forwarded.request;
         if registry.keys.contains(&self.get_key())
             || (is_remote && context.environment.is_transfer_pending(self.sender, reply_key))
@@ -214,15 +214,15 @@ impl Delivery {
         self.forwarded.return_path.first().copied().unwrap_or(self.sender)
     }
 
-    pub fn get_key(&self) -> DeliveryKey {
+    pub fn get_key(&self) -> InboundKey {
         (self.get_ingress(), self.forwarded.number)
     }
 
     pub fn unregister(&mut self, context: &mut Context) {
         if std::mem::take(&mut self.is_registered) {
-            context.node.deliveries.keys.remove(&self.get_key());
+            context.node.inbound_requests.keys.remove(&self.get_key());
             let request = &self.forwarded.request;
-            let pool = context.node.deliveries.memory.get_pool(self.get_class());
+            let pool = context.node.inbound_requests.memory.get_pool(self.get_class());
             pool.release_amount(request.cell.id(), get_request_bytes(request));
         }
     }
