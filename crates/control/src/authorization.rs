@@ -15,9 +15,10 @@ use cellswarm_types::{
     Operation, Request, create_private_method_error, validate_identifier,
 };
 
+use crate::credential::CredentialCache;
 use crate::digest::{Digest, compute_digest};
 use crate::tokens::{format_token_key, get_token_shard, parse_token_key};
-use crate::{Catalog, ClientMemory, Control, Credential, Deadline, Resource};
+use crate::{Catalog, CatalogStore, ClientMemory, Credential, Deadline, Resource, Swarm};
 
 /// A message as a client sent it.
 #[derive(Clone, Debug)]
@@ -71,7 +72,22 @@ impl Catalog {
     }
 }
 
-impl Control {
+/// Decides every client's request.
+pub struct Authorizer {
+    swarm: Swarm,
+    pub(crate) catalog: Arc<CatalogStore>,
+    pub(crate) credentials: Arc<CredentialCache>,
+}
+
+impl Authorizer {
+    pub(crate) fn new(
+        swarm: &Swarm,
+        catalog: &Arc<CatalogStore>,
+        credentials: Arc<CredentialCache>,
+    ) -> Arc<Self> {
+        Arc::new(Self { swarm: swarm.clone(), catalog: catalog.clone(), credentials })
+    }
+
     /// The budgets of the whole node, for requests without a token.
     pub fn client_memory(&self) -> &ClientMemory {
         &self.credentials.node_memory
@@ -105,8 +121,10 @@ impl Control {
             return Ok(credential);
         }
         let refresh_shard = async {
-            self.refresh_catalog(deadline).await?;
-            self.fetch_listed_shard(get_token_shard(&format_token_key(&token_hash)), deadline).await
+            self.catalog.refresh_catalog(deadline).await?;
+            self.catalog
+                .fetch_listed_shard(get_token_shard(&format_token_key(&token_hash)), deadline)
+                .await
         };
         Box::pin(refresh_shard).await?;
         self.find_credential(token_hash).ok_or_else(create_token_error)
@@ -142,8 +160,10 @@ impl Control {
                 payload.len()
             )));
         }
-        let (min_deployment, is_read_only, tracks_causes) =
-            self.query_catalog(deadline, |catalog| catalog.resolve_method(&cell, &method)).await?;
+        let (min_deployment, is_read_only, tracks_causes) = self
+            .catalog
+            .query_catalog(deadline, |catalog| catalog.resolve_method(&cell, &method))
+            .await?;
         if !is_read_only {
             credential.check_permission(Scope::Call, Resource::Swarm)?;
         }
@@ -172,7 +192,7 @@ impl Control {
                     ),
                     _ => CauseId(rand::random()),
                 };
-            let received_at = self.node.read_clock().calendar.unix_ms;
+            let received_at = self.swarm.node.read_clock().calendar.unix_ms;
             let caller = Some(credential.name().to_owned());
             request.set_cause(Arc::new(Cause { id, caller, received_at }));
             id
@@ -185,7 +205,7 @@ impl Control {
         cell: &CellName,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        match self.submit_operation(cell.clone(), Operation::GetVersion, deadline).await {
+        match self.swarm.submit_operation(cell.clone(), Operation::GetVersion, deadline).await {
             Ok(response) if response.version > 0 => Ok(()),
             Err(error) if error.code != ErrorCode::UnknownCell => Err(error),
             _ => Err(ErrorCode::InvalidRequest.with_message(format!(
@@ -195,32 +215,14 @@ impl Control {
         }
     }
 
-    /// Fails with `unknown_type` unless `type_name` is deployed.
-    pub async fn require_type(&self, type_name: &str, deadline: Deadline) -> Result<(), CellError> {
-        self.query_catalog(deadline, |catalog| catalog.get_current_deployment(type_name).map(drop))
-            .await
-    }
-
     /// Returns, with the error to report, when this node learns that the token is revoked.
     pub async fn wait_for_revocation(&self, credential: &Credential) -> CellError {
         _ = self
+            .catalog
             .watch_catalog()
             .wait_for(|catalog| !catalog.contains_token(credential.catalog_key()))
             .await;
         create_token_error()
-    }
-
-    /// Runs `query` on this node's copy and, if it fails there, on a fresh one.
-    pub(crate) async fn query_catalog<T>(
-        &self,
-        deadline: Deadline,
-        query: impl Fn(&Catalog) -> Result<T, CellError>,
-    ) -> Result<T, CellError> {
-        if let Ok(value) = query(&self.get_catalog()) {
-            return Ok(value);
-        }
-        // Boxing keeps the rare path's state out of every request's future.
-        query(&*Box::pin(self.refresh_catalog(deadline)).await?)
     }
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::digest::Digest;
 use crate::rate_limit::RateLimiter;
 use crate::tokens::format_token_key;
-use crate::{Catalog, ClientMemory, Control};
+use crate::{Authorizer, Catalog, ClientMemory};
 
 /// Above this many credentials, the cache drops those that no connection or request holds.
 const MIN_EVICTION_THRESHOLD: usize = 1024;
@@ -223,7 +223,7 @@ impl CredentialCache {
     }
 }
 
-impl Control {
+impl Authorizer {
     /// Looks `token_hash` up in this node's copy of the catalog.
     pub(crate) fn find_credential(&self, token_hash: Digest) -> Option<Arc<Credential>> {
         let state = &mut *self.credentials.state.lock();
@@ -232,7 +232,7 @@ impl Control {
         }
         let catalog_key = format_token_key(&token_hash);
         // The catalog is read under the lock, so `remove_revoked` cannot miss this credential.
-        let grant = self.get_catalog().find_grant(&catalog_key)?;
+        let grant = self.catalog.get_catalog().find_grant(&catalog_key)?;
         if state.credentials.len() >= state.eviction_threshold {
             state.credentials.retain(|_, credential| Arc::strong_count(credential) > 1);
             state.eviction_threshold = state.credentials.len() + MIN_EVICTION_THRESHOLD;

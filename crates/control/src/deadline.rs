@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use cellswarm_types::{CellError, CellName, CellResult, ErrorCode, Operation, Request};
+use cellswarm_types::{CellError, ErrorCode};
 use tokio::time::Instant;
-
-use crate::Control;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Deadline(Instant);
@@ -28,18 +26,5 @@ impl Deadline {
         tokio::time::timeout_at(self.0, future).await.map_err(|_| {
             ErrorCode::Unavailable.with_message(format!("timed out while {activity}; retry"))
         })
-    }
-}
-
-impl Control {
-    /// Submits `operation` without authorization, under a message ID that the node assigns.
-    pub async fn submit_operation(
-        &self,
-        cell: CellName,
-        operation: Operation,
-        deadline: Deadline,
-    ) -> CellResult {
-        let request = Request::new(cell, operation);
-        self.node.submit(request, deadline.get_remaining_time()).await
     }
 }

@@ -11,12 +11,9 @@ use std::sync::Arc;
 use cellswarm_api::{InitRequest, InitResponse, Scope, TokenGrant};
 use cellswarm_membership::{Genesis, GenesisError};
 use cellswarm_types::version::{MIN_CLUSTER_VERSION, get_max_cluster_version};
-use cellswarm_types::{CellError, CellName, ErrorCode, Operation, Priority, ReplicaId};
-use futures_util::stream::{self, TryStreamExt};
+use cellswarm_types::{CellError, ErrorCode, Operation, Priority, ReplicaId};
 
-use crate::{Control, Deadline, PeerService, ServiceId};
-
-const MAX_CONCURRENT_ACTIVATIONS: usize = 128;
+use crate::{Deadline, PeerService, ServiceId, Swarm, TimeService, TokenService, UpgradeService};
 
 impl PeerService for Genesis {
     const ID: ServiceId = ServiceId::ProposeGenesis;
@@ -24,14 +21,31 @@ impl PeerService for Genesis {
     type Reply = Self;
 }
 
-impl Control {
-    pub fn get_genesis(&self) -> Result<Arc<Genesis>, CellError> {
-        self.node.watch_genesis().borrow().clone().ok_or_else(|| {
-            ErrorCode::Unavailable.with_message(
-                "this node is not part of an initialized swarm; check its --join addresses and \
-                 key, or run `cellswarm init` once",
-            )
+/// Serves `init`.
+pub struct Initializer {
+    swarm: Swarm,
+    tokens: Arc<TokenService>,
+    time: Arc<TimeService>,
+    upgrade: Arc<UpgradeService>,
+}
+
+impl Initializer {
+    pub(crate) fn new(
+        swarm: &Swarm,
+        tokens: &Arc<TokenService>,
+        time: &Arc<TimeService>,
+        upgrade: &Arc<UpgradeService>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            tokens: tokens.clone(),
+            time: time.clone(),
+            upgrade: upgrade.clone(),
         })
+    }
+
+    pub(crate) fn start_init_services(self: &Arc<Self>) {
+        self.swarm.register_service(self, Self::handle_genesis_proposal);
     }
 
     /// Returns, with a new admin token, when every directory cell has answered.
@@ -40,15 +54,17 @@ impl Control {
         request: &InitRequest,
         deadline: Deadline,
     ) -> Result<InitResponse, CellError> {
-        let is_new = self.get_genesis().is_err();
+        let is_new = self.swarm.get_genesis().is_err();
         if is_new {
             let proposal = self.build_genesis(request).await?;
             let first_member = proposal.members[0].replica;
             let genesis =
-                self.call_service(first_member, &proposal, Priority::Live, deadline).await?;
-            deadline.run("storing the genesis record", self.node.accept_genesis(genesis)).await??;
+                self.swarm.call_service(first_member, &proposal, Priority::Live, deadline).await?;
+            deadline
+                .run("storing the genesis record", self.swarm.node.accept_genesis(genesis))
+                .await??;
         }
-        let genesis = self.get_genesis()?;
+        let genesis = self.swarm.get_genesis()?;
         let Genesis { swarm_id, replica_count, directory_count, .. } = *genesis;
         if (replica_count, directory_count) != (request.replica_count, request.directory_count) {
             return Err(ErrorCode::Conflict.with_message(format!(
@@ -57,11 +73,11 @@ impl Control {
                  resume `init` or to get a new admin token"
             )));
         }
-        self.submit_to_directory(&Operation::GetVersion, directory_count, deadline).await?;
+        self.swarm.submit_to_directory(&Operation::GetVersion, directory_count, deadline).await?;
         // A swarm that `init` leaves at a lower version works, and `doctor` reports it.
         if is_new
             && get_max_cluster_version() > MIN_CLUSTER_VERSION
-            && let Err(error) = self.finalize_upgrade(deadline).await
+            && let Err(error) = self.upgrade.finalize_upgrade(deadline).await
         {
             tracing::warn!(%error, "the new swarm does not use the latest cluster version");
         }
@@ -71,12 +87,12 @@ impl Control {
             replica_count,
             directory_count,
             node_count: genesis.members.len(),
-            token: self.create_token(&grant, deadline).await?.token,
+            token: self.tokens.create_token(&grant, deadline).await?.token,
         })
     }
 
     async fn build_genesis(&self, request: &InitRequest) -> Result<Genesis, CellError> {
-        let members = self.get_members();
+        let members = self.swarm.get_members();
         let live_members =
             members.iter().filter(|member| member.is_alive() && member.is_in_placement());
         let genesis = Genesis {
@@ -99,24 +115,8 @@ impl Control {
                 request.node_count
             )));
         }
-        let creation_time = self.read_median_wall_clock(genesis.members.len()).await?;
+        let creation_time = self.time.read_median_wall_clock(genesis.members.len()).await?;
         Ok(Genesis { creation_time, ..genesis })
-    }
-
-    /// Runs `operation` on every directory cell.
-    pub(crate) async fn submit_to_directory(
-        &self,
-        operation: &Operation,
-        directory_count: u32,
-        deadline: Deadline,
-    ) -> Result<(), CellError> {
-        let submit_to_cell = |index| async move {
-            self.submit_operation(CellName::new_directory(index), operation.clone(), deadline)
-                .await
-                .map(drop)
-        };
-        let indexes = stream::iter((0..directory_count).map(Ok));
-        indexes.try_for_each_concurrent(MAX_CONCURRENT_ACTIVATIONS, submit_to_cell).await
     }
 
     pub(crate) async fn handle_genesis_proposal(
@@ -124,8 +124,9 @@ impl Control {
         _caller: ReplicaId,
         proposal: Genesis,
     ) -> Result<Genesis, CellError> {
-        let result = self.node.accept_genesis(proposal).await;
-        let genesis = self.get_genesis().map_err(|absence| result.err().unwrap_or(absence))?;
+        let result = self.swarm.node.accept_genesis(proposal).await;
+        let genesis =
+            self.swarm.get_genesis().map_err(|absence| result.err().unwrap_or(absence))?;
         Ok(Genesis::clone(&genesis))
     }
 }

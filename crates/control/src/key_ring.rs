@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::CATALOG_FILE_NAME;
 use crate::digest::compute_digest;
 use crate::{
-    AuthoritySeed, Catalog, CatalogEntries, Control, Deadline, KeyFile, derive_authority_seed,
+    AuthoritySeed, Catalog, CatalogEntries, CatalogStore, Deadline, KeyFile, derive_authority_seed,
     derive_init_token,
 };
 
@@ -108,22 +108,34 @@ impl Catalog {
     }
 }
 
-impl Control {
-    fn get_key_ring(&self) -> KeyRing {
-        KeyRing::resolve(&self.get_catalog().entries, &self.key_file.key)
+/// Gives the node the keys of `catalog`, if they differ from those of the current copy in `store`.
+pub(crate) fn apply_key_ring(store: &CatalogStore, catalog: &Catalog) {
+    let list_keys =
+        |catalog: &Catalog| KeyRing::resolve(&catalog.entries, &store.key_file.key).list_keys();
+    let mut keys = list_keys(catalog);
+    if keys != list_keys(&store.get_catalog()) {
+        tracing::info!(?keys, "the accepted swarm keys changed");
+        store.swarm.node.set_keys(keys.remove(0), keys);
+    }
+}
+
+/// Rotates the swarm key, and derives the secrets that depend on it.
+pub struct KeyService {
+    catalog: Arc<CatalogStore>,
+}
+
+impl KeyService {
+    pub(crate) fn new(catalog: &Arc<CatalogStore>) -> Arc<Self> {
+        Arc::new(Self { catalog: catalog.clone() })
     }
 
-    pub(crate) fn apply_key_ring(&self, catalog: &Catalog) {
-        let mut keys = KeyRing::resolve(&catalog.entries, &self.key_file.key).list_keys();
-        if keys != self.get_key_ring().list_keys() {
-            tracing::info!(?keys, "the accepted swarm keys changed");
-            self.node.set_keys(keys.remove(0), keys);
-        }
+    fn get_key_ring(&self) -> KeyRing {
+        KeyRing::resolve(&self.catalog.get_catalog().entries, &self.catalog.key_file.key)
     }
 
     /// Returns the seeds of the current and the former certificate authorities, newest first.
     pub fn list_authority_seeds(&self) -> Vec<AuthoritySeed> {
-        self.get_catalog().list_authority_seeds(&self.key_file.key)
+        self.catalog.get_catalog().list_authority_seeds(&self.catalog.key_file.key)
     }
 
     /// Checks that `token` derives from the primary swarm key.
@@ -167,7 +179,7 @@ impl Control {
         step: impl Fn(&mut KeyRing),
     ) -> Result<Vec<String>, CellError> {
         let edit = |entries: &mut CatalogEntries| {
-            let mut ring = KeyRing::resolve(entries, &self.key_file.key);
+            let mut ring = KeyRing::resolve(entries, &self.catalog.key_file.key);
             if ring.is_former_primary(key) {
                 return Err(ErrorCode::Conflict.with_message(
                     "a later rotation has replaced this key, so it cannot be used again; rotate to a new key",
@@ -177,13 +189,13 @@ impl Control {
             entries.insert(KEY_RING_KEY, &ring);
             Ok(())
         };
-        Ok(self.update_catalog(deadline, edit).await?.unconfirmed_members)
+        Ok(self.catalog.update_catalog(deadline, edit).await?.unconfirmed_members)
     }
 
     /// Replaces a superseded key in the key file, so that the node can rejoin with an empty disk.
     pub(crate) async fn maintain_key_file(self: Arc<Self>) {
-        let mut file_key = self.key_file.key.clone();
-        let mut catalogs = self.watch_catalog();
+        let mut file_key = self.catalog.key_file.key.clone();
+        let mut catalogs = self.catalog.watch_catalog();
         catalogs.mark_changed();
         while catalogs.changed().await.is_ok() {
             let ring = self.get_key_ring();
@@ -191,7 +203,8 @@ impl Control {
                 continue;
             }
             file_key = ring.get_primary_key();
-            let key_file = KeyFile { path: self.key_file.path.clone(), key: file_key.clone() };
+            let key_file =
+                KeyFile { path: self.catalog.key_file.path.clone(), key: file_key.clone() };
             if let Ok(Err(error)) =
                 tokio::task::spawn_blocking(move || key_file.overwrite_file()).await
             {

@@ -2,25 +2,27 @@
 //!
 //! A request can be delivered more than once, so every handler must be idempotent.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellswarm_membership::{Member, Mode};
+use cellswarm_membership::Member;
 use cellswarm_types::codec::{self, DecodeError};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use futures_util::stream::{self, Stream, StreamExt, TryStreamExt};
-use rand::seq::SliceRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Control, Deadline};
+use crate::swarm::is_live_member;
+use crate::{Deadline, Swarm};
 
 /// Limits the replies that converge on one link at a time.
 pub(crate) const MAX_CONCURRENT_MEMBER_CALLS: usize = 32;
 /// The same for short replies.
 const MAX_CONCURRENT_SURVEY_CALLS: usize = 256;
+const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The request of one service.
 pub(crate) trait PeerService: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -69,21 +71,23 @@ pub enum ServiceId {
     ListHostedCells = 75,
 }
 
-impl Control {
-    /// Serves `S` with `handler`, which also receives the caller's replica ID.
-    pub(crate) fn register_service<S, F>(
-        self: &Arc<Self>,
-        handler: fn(Arc<Self>, ReplicaId, S) -> F,
+impl Swarm {
+    /// Serves `S` with `handler`, which also receives `service` and the caller's replica ID.
+    pub(crate) fn register_service<T, S, F>(
+        &self,
+        service: &Arc<T>,
+        handler: fn(Arc<T>, ReplicaId, S) -> F,
     ) where
+        T: Send + Sync + 'static,
         S: PeerService,
         F: Future<Output = Result<S::Reply, CellError>> + Send + 'static,
     {
-        let control = self.clone();
+        let service = service.clone();
         self.node.register_service(S::ID as u8, move |caller, request: Bytes| {
-            let control = control.clone();
+            let service = service.clone();
             async move {
                 let result = match codec::decode(&request) {
-                    Ok(request) => handler(control, caller, request).await,
+                    Ok(request) => handler(service, caller, request).await,
                     Err(error) => Err(convert_decode_error(error)),
                 };
                 codec::encode(&result).into()
@@ -164,14 +168,6 @@ impl Control {
         calls.buffer_unordered(MAX_CONCURRENT_SURVEY_CALLS)
     }
 
-    /// Includes this node.
-    pub(crate) fn list_live_replicas(&self) -> Vec<ReplicaId> {
-        let members = self.get_members();
-        let live =
-            members.iter().filter(|member| member.is_alive() && member.mode != Mode::Removed);
-        live.map(|member| member.profile.replica).collect()
-    }
-
     async fn wait_for_failure(&self, replica: ReplicaId) -> CellError {
         let is_live_replica =
             |member: &Member| member.profile.replica == replica && member.is_alive();
@@ -183,24 +179,29 @@ impl Control {
         ErrorCode::Unavailable.with_message("the node went down during the request; retry")
     }
 
-    /// Returns the member table, in order of name.
-    pub fn get_members(&self) -> Arc<Vec<Member>> {
-        self.node.watch_members().borrow().clone()
+    /// Returns the replies of the live members that answer in time.
+    pub(crate) async fn query_live_members<S: PeerService>(
+        &self,
+        request: &S,
+    ) -> BTreeMap<ReplicaId, S::Reply> {
+        let (members, create_deadline) =
+            (self.list_live_replicas(), || Deadline::after(QUERY_TIMEOUT));
+        let replies = self.survey_members(members, request, Duration::ZERO, create_deadline);
+        replies
+            .filter_map(|(member, reply)| async move { Some((member, reply.ok()?)) })
+            .collect()
+            .await
     }
 
-    /// Returns up to `count` random live members other than this node.
-    pub(crate) fn sample_live_peers(&self, count: usize) -> Vec<ReplicaId> {
-        let members = self.get_members();
-        let local_replica = self.node.get_replica_id();
-        let mut peers = Vec::from_iter(
-            members
-                .iter()
-                .filter(|member| member.is_alive() && member.profile.replica != local_replica),
-        );
-        peers.shuffle(&mut rand::rng());
-        // A degraded peer would be a slow source.
-        peers.sort_by_key(|member| member.get_degradation().is_some());
-        peers.into_iter().take(count).map(|member| member.profile.replica).collect()
+    /// Returns the name of a live member that has no reply in `replies`.
+    pub(crate) fn find_missing_member<T>(
+        &self,
+        replies: &BTreeMap<ReplicaId, T>,
+    ) -> Option<String> {
+        let is_missing = |member: &&Member| {
+            is_live_member(member) && !replies.contains_key(&member.profile.replica)
+        };
+        Some(self.get_members().iter().find(is_missing)?.profile.name.clone())
     }
 }
 

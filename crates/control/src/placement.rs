@@ -6,6 +6,7 @@
 //! rises with each change, and never exceeds the revision of a catalog that has them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cellswarm_api::{RuleChangeQuery, RuleDefinition, RuleList};
 use cellswarm_membership::{
@@ -15,7 +16,7 @@ use cellswarm_membership::{
 use cellswarm_types::{CellError, CellName, ErrorCode};
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogEntries, Control, Deadline};
+use crate::{CatalogEntries, CatalogStore, Deadline, Swarm};
 
 const RULES_KEY: &str = "placement-rules";
 
@@ -86,19 +87,29 @@ fn check_members(
     )))
 }
 
-impl Control {
+/// Lists and edits the placement rules.
+pub struct PlacementService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+}
+
+impl PlacementService {
+    pub(crate) fn new(swarm: &Swarm, catalog: &Arc<CatalogStore>) -> Arc<Self> {
+        Arc::new(Self { swarm: swarm.clone(), catalog: catalog.clone() })
+    }
+
     /// Returns the zone in which this node's rules keep `cell`, or `None` if it is placed site-wide.
     pub fn get_cell_zone(&self, cell: &CellName) -> Option<String> {
-        find_cell_zone(&self.get_catalog().placement_rules, &self.get_members(), cell)
+        find_cell_zone(&self.catalog.get_catalog().placement_rules, &self.swarm.get_members(), cell)
     }
 
     pub(crate) fn list_zone_members(&self) -> Vec<ZoneMember> {
-        self.get_members().iter().map(ZoneMember::from).collect()
+        self.swarm.get_members().iter().map(ZoneMember::from).collect()
     }
 
     pub async fn list_placement_rules(&self, deadline: Deadline) -> Result<RuleList, CellError> {
         Ok(RuleList {
-            rules: read_stored_rules(&self.refresh_catalog(deadline).await?.entries).rules,
+            rules: read_stored_rules(&self.catalog.refresh_catalog(deadline).await?.entries).rules,
         })
     }
 
@@ -123,9 +134,11 @@ impl Control {
             Ok(value)
         };
         if query.dry_run {
-            return edit_entries(&mut self.refresh_catalog(deadline).await?.entries.clone());
+            return edit_entries(
+                &mut self.catalog.refresh_catalog(deadline).await?.entries.clone(),
+            );
         }
-        Ok(self.update_catalog(deadline, edit_entries).await?.value)
+        Ok(self.catalog.update_catalog(deadline, edit_entries).await?.value)
     }
 
     fn check_rules(
@@ -151,7 +164,7 @@ impl Control {
             list.push(parse_placement_rule(name, definition)?);
         }
         let members = self.list_zone_members();
-        let placement = RulePlacement::new(&members, self.get_genesis()?.replica_count);
+        let placement = RulePlacement::new(&members, self.swarm.get_genesis()?.replica_count);
         for rule in new_rules {
             for other in &checked_rules {
                 if let Some(cell) = rule.find_common_cell(other) {

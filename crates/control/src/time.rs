@@ -18,7 +18,8 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogEntries, Control, Deadline, PeerService, ServiceId, create_unknown_member_error,
+    CatalogEntries, CatalogStore, Deadline, PeerService, ServiceId, Swarm,
+    create_unknown_member_error,
 };
 
 const SETTINGS_KEY: &str = "time/settings";
@@ -53,15 +54,25 @@ pub(crate) fn get_settings(entries: &CatalogEntries) -> TimeSettings {
     entries.get(SETTINGS_KEY).unwrap_or_default()
 }
 
-impl Control {
+/// Reports and sets the swarm's calendar time.
+pub struct TimeService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+}
+
+impl TimeService {
+    pub(crate) fn new(swarm: &Swarm, catalog: &Arc<CatalogStore>) -> Arc<Self> {
+        Arc::new(Self { swarm: swarm.clone(), catalog: catalog.clone() })
+    }
+
     /// Waits up to `CLOCK_TIMEOUT` for a starting node to set its clocks. Until then, a new pattern
     /// would treat the events from just before the restart as new.
     pub async fn wait_for_clocks(&self) {
         let is_set =
             |clock: ClockReading| clock.timelines.is_complete || clock.calendar.is_verified;
         let started_at = Instant::now();
-        while !is_set(self.node.read_clock())
-            && self.get_members().len() > 1
+        while !is_set(self.swarm.node.read_clock())
+            && self.swarm.get_members().len() > 1
             && started_at.elapsed() < CLOCK_TIMEOUT
         {
             tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
@@ -70,9 +81,9 @@ impl Control {
 
     /// Must precede the loading of code, so that no handler runs in a wrong time zone.
     pub(crate) fn start_time_services(self: &Arc<Self>) {
-        self.register_service(|_, _, ReadWallClock| async { Ok(read_wall_clock()) });
-        self.register_service(Self::handle_calendar_confirmation);
-        let (node, mut catalog) = (self.node.clone(), self.watch_catalog());
+        self.swarm.register_service(self, |_, _, ReadWallClock| async { Ok(read_wall_clock()) });
+        self.swarm.register_service(self, Self::handle_calendar_confirmation);
+        let (node, mut catalog) = (self.swarm.node.clone(), self.catalog.watch_catalog());
         catalog.mark_changed();
         tokio::spawn(async move {
             while catalog.changed().await.is_ok() {
@@ -82,13 +93,13 @@ impl Control {
     }
 
     pub async fn get_time_status(&self) -> Result<TimeStatus, CellError> {
-        let TimeSettings { zone, sources, .. } = get_settings(&self.get_catalog().entries);
-        let source = self.node.get_clock_status().await?.source.map(|source| match source {
+        let TimeSettings { zone, sources, .. } = get_settings(&self.catalog.get_catalog().entries);
+        let source = self.swarm.node.get_clock_status().await?.source.map(|source| match source {
             CalendarSource::Operator => "operator",
             CalendarSource::WallClocks if sources.is_empty() => "wall_clocks",
             CalendarSource::WallClocks => "time_sources",
         });
-        let CalendarTime { unix_ms, .. } = self.node.read_clock().calendar;
+        let CalendarTime { unix_ms, .. } = self.swarm.node.read_clock().calendar;
         let time = Timestamp::from_second((unix_ms / 1000) as i64).unwrap_or(Timestamp::MAX);
         let offset = find_time_zone(&zone).unwrap_or(TimeZone::UTC).to_offset(time);
         Ok(TimeStatus {
@@ -119,7 +130,7 @@ impl Control {
             ))
         })?;
         // A node that has just started knows the verified time only after it has reached its peers.
-        self.refresh_catalog(deadline).await?;
+        self.catalog.refresh_catalog(deadline).await?;
         deadline.run("comparing clocks", self.wait_for_clocks()).await?;
         let TimeStatus { unix_ms, local_time, is_verified, .. } = self.get_time_status().await?;
         let is_long_step = unix_ms.abs_diff(time as UnixTime) > MAX_ROUTINE_STEP_MS;
@@ -136,9 +147,10 @@ impl Control {
             }
         };
         let epoch = self.update_time_settings(deadline, edit).await?;
-        self.node.set_calendar_time(epoch, time as UnixTime, start_time).await?;
-        let confirmation_count = self.query_live_members(&ConfirmCalendar { epoch }).await.len();
-        let live_count = self.get_members().iter().filter(|member| member.is_alive()).count();
+        self.swarm.node.set_calendar_time(epoch, time as UnixTime, start_time).await?;
+        let confirmation_count =
+            self.swarm.query_live_members(&ConfirmCalendar { epoch }).await.len();
+        let live_count = self.swarm.get_members().iter().filter(|member| member.is_alive()).count();
         if confirmation_count <= live_count / 2 {
             return Err(ErrorCode::Unavailable.with_message(format!(
                 "{confirmation_count} of {live_count} live nodes have stored the new time; retry"
@@ -161,9 +173,9 @@ impl Control {
     ) -> Result<(), CellError> {
         names.sort();
         names.dedup();
-        let members = self.get_members();
+        let members = self.swarm.get_members();
         // A backup can name nodes that join after the restore.
-        let is_restoring = self.refresh_catalog(deadline).await?.is_restoring();
+        let is_restoring = self.catalog.refresh_catalog(deadline).await?.is_restoring();
         for name in names.iter().filter(|_| !is_restoring) {
             if !members
                 .iter()
@@ -183,7 +195,7 @@ impl Control {
         &self,
         member_count: usize,
     ) -> Result<UnixTime, CellError> {
-        let times = self.query_live_members(&ReadWallClock).await.into_values().collect();
+        let times = self.swarm.query_live_members(&ReadWallClock).await.into_values().collect();
         select_median_time(times, member_count)
     }
 
@@ -193,9 +205,10 @@ impl Control {
         deadline: Deadline,
         edit: impl Fn(&mut TimeSettings),
     ) -> Result<u64, CellError> {
-        let update = self.update_catalog(deadline, |entries| {
+        let update = self.catalog.update_catalog(deadline, |entries| {
             let mut settings = get_settings(entries);
-            settings.revision = settings.revision.max(self.node.read_clock().calendar_epoch) + 1;
+            settings.revision =
+                settings.revision.max(self.swarm.node.read_clock().calendar_epoch) + 1;
             edit(&mut settings);
             entries.insert(SETTINGS_KEY, &settings);
             Ok(settings.revision)
@@ -209,11 +222,11 @@ impl Control {
         ConfirmCalendar { epoch }: ConfirmCalendar,
     ) -> Result<(), CellError> {
         for _ in 0..MAX_EPOCH_POLL_COUNT {
-            if self.node.get_clock_status().await?.durable_epoch >= epoch {
+            if self.swarm.node.get_clock_status().await?.durable_epoch >= epoch {
                 return Ok(());
             }
-            if self.node.read_clock().calendar_epoch < epoch {
-                self.node.start_clock_exchange(caller);
+            if self.swarm.node.read_clock().calendar_epoch < epoch {
+                self.swarm.node.start_clock_exchange(caller);
             }
             tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
         }

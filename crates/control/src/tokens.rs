@@ -8,6 +8,7 @@
 //! The catalog holds only a token's hash. A token has 192 random bits, so a fast hash suffices.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cellswarm_api::{
     CreatedToken, MAX_TOKEN_BATCH_LENGTH, Scope, StoredToken, StoredTokenPage, TokenGrant,
@@ -18,7 +19,7 @@ use hex::FromHex;
 
 use crate::catalog::{Shard, TOKEN_SHARD_COUNT};
 use crate::digest::{Digest, compute_digest};
-use crate::{Catalog, CatalogEntries, Committed, Control, Credential, Deadline};
+use crate::{Catalog, CatalogEntries, CatalogStore, Committed, Credential, Deadline};
 
 const TOKEN_PREFIX: &str = "token/";
 pub(crate) const TOKEN_SECRET_PREFIX: &str = "csw_";
@@ -113,7 +114,16 @@ impl Catalog {
     }
 }
 
-impl Control {
+/// Manages the tokens in the catalog.
+pub struct TokenService {
+    catalog: Arc<CatalogStore>,
+}
+
+impl TokenService {
+    pub(crate) fn new(catalog: &Arc<CatalogStore>) -> Arc<Self> {
+        Arc::new(Self { catalog: catalog.clone() })
+    }
+
     pub async fn create_token(
         &self,
         grant: &TokenGrant,
@@ -167,7 +177,7 @@ impl Control {
             Ok(())
         };
         let shards: Vec<_> = tokens_by_shard.keys().copied().collect();
-        self.update_shards(&shards, deadline, insert_grants).await?;
+        self.catalog.update_shards(&shards, deadline, insert_grants).await?;
         for StoredToken { hash, grant } in tokens {
             let id = get_token_id(hash);
             tracing::info!(id, name = grant.name, scopes = ?grant.scopes, "created a token");
@@ -181,14 +191,14 @@ impl Control {
         page: u8,
         deadline: Deadline,
     ) -> Result<StoredTokenPage, CellError> {
-        self.refresh_catalog(deadline).await?;
+        self.catalog.refresh_catalog(deadline).await?;
         let (mut tokens, mut byte_count, mut next_page) = (Vec::new(), 0, None);
         for (index, shard) in Shard::list_all().enumerate().skip(page.into()) {
             if byte_count >= MIN_FULL_PAGE_BYTES {
                 next_page = Some(index as u8);
                 break;
             }
-            let catalog = self.fetch_listed_shard(shard, deadline).await?;
+            let catalog = self.catalog.fetch_listed_shard(shard, deadline).await?;
             let entries = catalog.get_shard(shard);
             byte_count += entries.count_bytes();
             tokens.extend(entries.scan_prefix(TOKEN_PREFIX).map(|(key, grant)| StoredToken {
@@ -197,7 +207,7 @@ impl Control {
             }));
         }
         // The page must not omit a token that the other nodes still accept.
-        self.complete_unlisted_changes(deadline).await?;
+        self.catalog.complete_unlisted_changes(deadline).await?;
         Ok(StoredTokenPage { tokens, next_page })
     }
 
@@ -236,13 +246,14 @@ impl Control {
         // An interrupted revocation may have removed the token from its cell, but from no copy.
         let shard = get_token_shard(&key_prefix);
         let cached_grant = self
+            .catalog
             .get_catalog()
             .get_shard(shard)
             .scan_prefix(&key_prefix)
             .next()
             .map(|(_, grant)| grant);
         let Committed { value: grants, unconfirmed_members } =
-            self.update_shards(&[shard], deadline, remove_token).await?;
+            self.catalog.update_shards(&[shard], deadline, remove_token).await?;
         let Some(grant) = grants.into_iter().flatten().next().or(cached_grant) else {
             let mut error = create_unknown_error();
             if !unconfirmed_members.is_empty() {

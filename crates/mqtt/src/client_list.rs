@@ -210,7 +210,7 @@ impl MqttServer {
         let _permit = self.acquire_listing_permit(deadline).await?;
         let StoredPage { range, contacts, unavailable_cell_count } =
             self.read_stored_page(start, end_shard_index, deadline).await;
-        let members = self.control.get_members();
+        let members = self.control.swarm.get_members();
         let names: HashMap<_, _> =
             members.iter().map(|member| (member.profile.replica, &member.profile.name)).collect();
         let (reports, mut silent_nodes) = self.collect_connections(&range, deadline).await;

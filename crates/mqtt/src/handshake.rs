@@ -230,7 +230,7 @@ async fn authenticate_client(
 ) -> Result<Arc<Credential>, ConnectError> {
     validate_connect(connect, refusal)?;
     let token = String::from_utf8_lossy(connect.password.as_deref().unwrap_or_default());
-    Ok(server.control.authenticate(&token, Deadline::after(OPERATION_TIMEOUT)).await?)
+    Ok(server.control.authorizer.authenticate(&token, Deadline::after(OPERATION_TIMEOUT)).await?)
 }
 
 async fn admit_client(
@@ -242,8 +242,8 @@ async fn admit_client(
 ) -> Result<Admission, ConnectError> {
     let credential = authenticate_client(server, connect, refusal).await?;
     packets.record_authentication();
-    server.control.wait_for_clocks().await;
-    let swarm_id = server.control.get_genesis()?.swarm_id;
+    server.control.time.wait_for_clocks().await;
+    let swarm_id = server.control.swarm.get_genesis()?.swarm_id;
     let session = Session::new(server.clone(), credential, swarm_id, &connect.client_id);
     Ok(open_session(session.into(), connect, arrival).await?)
 }

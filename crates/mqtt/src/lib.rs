@@ -1,7 +1,7 @@
 //! MQTT 3.1.1 and 5: turns publishes into calls of cell methods, and cell events into publishes.
 //!
 //! This is no general broker: a message reaches another client only through a cell. The caller
-//! owns the listener and TLS, and `cellswarm_control::Control` makes every authorization decision.
+//! owns the listener and TLS, and `cellswarm_control::Authorizer` makes every authorization decision.
 //!
 //! A connection passes through `handshake`, `connection` and `termination`. While it is open,
 //! `inbound` runs its publishes and `outbound` sends it events. What must outlive the node is in

@@ -209,7 +209,7 @@ impl MqttServer {
     }
 
     pub(crate) fn list_live_nodes(&self) -> Vec<ReplicaId> {
-        let members = self.control.get_members();
+        let members = self.control.swarm.get_members();
         let live_members = members.iter().filter(|member| member.is_alive());
         live_members.map(|member| member.profile.replica).collect()
     }
@@ -326,7 +326,7 @@ impl MqttServer {
 
     /// Collects the recent drops of all nodes.
     pub async fn collect_drops(&self) -> DropList {
-        let members = self.control.get_members();
+        let members = self.control.swarm.get_members();
         let query_member = |index: usize| {
             let member = &members[index];
             async move {

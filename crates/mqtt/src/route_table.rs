@@ -111,7 +111,7 @@ fn scan_routes(entries: &CatalogEntries) -> impl Iterator<Item = (String, Route)
 }
 
 pub async fn list_routes(control: &Control, deadline: Deadline) -> Result<RouteList, CellError> {
-    let catalog = control.refresh_catalog(deadline).await?;
+    let catalog = control.catalog.refresh_catalog(deadline).await?;
     Ok(RouteList { routes: scan_routes(&catalog.entries).collect() })
 }
 
@@ -187,7 +187,7 @@ async fn store_routes(
     removes_others: bool,
     deadline: Deadline,
 ) -> Result<(), CellError> {
-    let catalog = control.refresh_catalog(deadline).await?;
+    let catalog = control.catalog.refresh_catalog(deadline).await?;
     // A backup can hold conflicting routes, or one whose method a later deployment removed.
     let is_restore = catalog.is_restoring();
     for (name, route) in &list.routes {
@@ -224,7 +224,7 @@ async fn update_routes<T>(
 ) -> Result<T, CellError> {
     let edit_entries =
         |entries: &mut CatalogEntries| edit_routes(entries, &control.node().read_clock(), &edit);
-    Ok(control.update_catalog(deadline, edit_entries).await?.value)
+    Ok(control.catalog.update_catalog(deadline, edit_entries).await?.value)
 }
 
 /// Fails unless one of `types`, and one of its public methods, matches the patterns of `route`.
@@ -260,7 +260,7 @@ async fn require_no_waiting_commands(
     name: &str,
     deadline: Deadline,
 ) -> Result<(), CellError> {
-    let routes = RouteTable::new(&*control.refresh_catalog(deadline).await?);
+    let routes = RouteTable::new(&*control.catalog.refresh_catalog(deadline).await?);
     let Some(route) = routes.list_event_routes().find(|route| route.name.as_deref() == Some(name))
     else {
         return Ok(());

@@ -66,7 +66,7 @@ impl MqttServer {
     pub fn start(control: Arc<Control>, shutdown: CancellationToken) -> Arc<Self> {
         let server = Arc::new(Self {
             metrics: MqttMetrics::default(),
-            routes: Mutex::new(Arc::new(RouteTable::new(&control.get_catalog()))),
+            routes: Mutex::new(Arc::new(RouteTable::new(&control.catalog.get_catalog()))),
             control,
             shutdown,
             registry: Registry::default(),
@@ -108,11 +108,11 @@ impl MqttServer {
 
     /// Watches the node's state once, on behalf of all connections.
     async fn distribute_signals(self: Arc<Self>) {
-        let mut catalog = self.control.watch_catalog();
+        let mut catalog = self.control.catalog.watch_catalog();
         let mut members = self.control.node().watch_members();
         let mut incarnation = self.get_incarnation();
         let count_live_members =
-            || self.control.get_members().iter().filter(|member| member.is_alive()).count();
+            || self.control.swarm.get_members().iter().filter(|member| member.is_alive()).count();
         let mut live_count = count_live_members();
         let mut is_in_minority = self.control.node().is_in_minority();
         let mut verification_time = None;
@@ -164,7 +164,7 @@ impl MqttServer {
 
     /// Returns the routes of this node's current catalog.
     pub(crate) fn get_routes(&self) -> Arc<RouteTable> {
-        let catalog = self.control.get_catalog();
+        let catalog = self.control.catalog.get_catalog();
         let mut routes = self.routes.lock();
         if routes.revision < catalog.revision {
             *routes = Arc::new(RouteTable::new(&catalog));
@@ -184,7 +184,8 @@ impl MqttServer {
     /// Returns routes that have every change from before this call. Waits while the catalog has no
     /// majority, and during a restore, which has not stored all routes yet.
     pub(crate) async fn confirm_routes(&self) -> Arc<RouteTable> {
-        let read_catalog = || self.control.refresh_catalog(Deadline::after(OPERATION_TIMEOUT));
+        let read_catalog =
+            || self.control.catalog.refresh_catalog(Deadline::after(OPERATION_TIMEOUT));
         while read_catalog().await.and_then(|catalog| catalog.check_no_restore()).is_err() {
             tokio::time::sleep(compute_retry_delay(2)).await;
         }
@@ -193,7 +194,7 @@ impl MqttServer {
 
     fn has_required_catalog(&self) -> bool {
         let version = self.control.node().get_required_catalog_version();
-        version.is_some_and(|version| version <= self.control.get_catalog().revision)
+        version.is_some_and(|version| version <= self.control.catalog.get_catalog().revision)
     }
 
     /// True if a change of the catalog may have been confirmed to its operator without this node.
@@ -228,12 +229,13 @@ impl MqttServer {
     }
 
     pub(crate) fn convert_to_epoch(&self, time: SwarmTime) -> Result<ConnectionEpoch, CellError> {
-        let creation_time = self.control.get_genesis()?.creation_time;
+        let creation_time = self.control.swarm.get_genesis()?.creation_time;
         Ok(ConnectionEpoch::from_swarm_age(time.saturating_sub(creation_time)))
     }
 
     pub(crate) fn get_incarnation(&self) -> Option<Incarnation> {
-        let (members, replica) = (self.control.get_members(), self.control.node().get_replica_id());
+        let (members, replica) =
+            (self.control.swarm.get_members(), self.control.node().get_replica_id());
         members
             .iter()
             .find(|member| member.profile.replica == replica)
@@ -241,7 +243,7 @@ impl MqttServer {
     }
 
     pub(crate) fn find_zone(&self, node: ReplicaId) -> Option<String> {
-        let members = self.control.get_members();
+        let members = self.control.swarm.get_members();
         members.iter().find(|member| member.profile.replica == node)?.profile.zone.clone()
     }
 

@@ -87,7 +87,8 @@ impl Search<'_> {
             |cell: &CellName| patterns.iter().any(|(pattern, _)| pattern.matches_cell(cell));
         let mut query = (!patterns.is_empty()).then(CellListQuery::default);
         while let Some(current) = query {
-            let page = self.control.list_cells(&current, is_selected, self.deadline).await?;
+            let page =
+                self.control.directory.list_cells(&current, is_selected, self.deadline).await?;
             for cell in page.cells.iter().filter_map(|name| name.parse::<CellName>().ok()) {
                 let selecting = patterns.iter().filter(|(pattern, _)| pattern.matches_cell(&cell));
                 let selecting =
@@ -112,7 +113,7 @@ impl Search<'_> {
             values_after: Some(FencingToken::default()),
         };
         let operation = Operation::AccessConsumer(request.into());
-        match self.control.submit_operation(cell.clone(), operation, self.deadline).await {
+        match self.control.swarm.submit_operation(cell.clone(), operation, self.deadline).await {
             Err(error) if error.code == ErrorCode::UnknownCell => Ok(ConsumerReply::default()),
             result => result?.decode_body(),
         }

@@ -98,7 +98,7 @@ impl EndedConnection {
     fn get_min_run_time(&self, server: &MqttServer) -> Result<SwarmTime, CellError> {
         let time = match self.end_time {
             Some(time) => server.get_swarm_time().saturating_sub(time.elapsed().as_millis() as u64),
-            None => server.control.get_genesis()?.creation_time + self.epoch.get_swarm_age(),
+            None => server.control.swarm.get_genesis()?.creation_time + self.epoch.get_swarm_age(),
         };
         Ok(time.saturating_sub(CLOCK_MARGIN_MS))
     }
@@ -212,10 +212,11 @@ impl Will {
             record_drop(error.into());
             Ok(())
         };
-        let credential = match server.control.authenticate_key(&self.token_key, deadline).await {
-            Ok(credential) => credential,
-            Err(error) => return handle_error(error),
-        };
+        let credential =
+            match server.control.authorizer.authenticate_key(&self.token_key, deadline).await {
+                Ok(credential) => credential,
+                Err(error) => return handle_error(error),
+            };
         let publish = self.to_publish();
         let resolve_will = || {
             let resolution = resolve_publish(server, &credential, &publish, None, &[]);

@@ -111,7 +111,7 @@ impl InitialLimit {
 
 /// True if more than a quarter of the members are missing.
 fn lacks_many_members(control: &Control) -> bool {
-    let members = control.get_members();
+    let members = control.swarm.get_members();
     let placed_members = members.iter().filter(|member| member.is_in_placement());
     let missing_count = placed_members.clone().filter(|member| !member.is_alive()).count();
     missing_count > MAX_IGNORED_NODES.max(placed_members.count() / 4)

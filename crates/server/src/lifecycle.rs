@@ -104,7 +104,7 @@ async fn serve_clients(
     mqtt_listener: Option<TcpListener>,
     address_task: AddressTask,
 ) -> Result<()> {
-    _ = state.control.refresh_at_startup(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
+    _ = state.control.catalog.refresh_at_startup(Deadline::after(STARTUP_REFRESH_TIMEOUT)).await;
     let http_listener = http_socket.listen(LISTEN_BACKLOG).context("cannot listen on --http")?;
     tracing::info!(address = %http_listener.local_addr()?, "serving HTTP");
     let has_mqtt = mqtt_listener.is_some();
@@ -113,7 +113,7 @@ async fn serve_clients(
     }
     let mut listen_addresses = settings.mqtt.into_iter().chain([settings.http]);
     let mqtt = state.mqtt.clone();
-    address_task.tracker.spawn(state.control.clone().serve_floating_addresses(
+    address_task.tracker.spawn(state.control.addresses.clone().serve_floating_addresses(
         node_name,
         listen_addresses.all(|address| address.ip().is_unspecified()),
         has_mqtt,

@@ -217,7 +217,7 @@ pub async fn accept_connections<F: Future<Output = ()> + Send>(
                 }
                 _ => permit.admission,
             };
-            let connections = task_state.control.client_connections();
+            let connections = task_state.control.addresses.client_connections();
             let transport = connections.track_socket(transport, local_address, client_address);
             let stream = ClientStream {
                 transport,
@@ -303,7 +303,7 @@ async fn open_transport(
     if !uses_tls {
         return Ok((Transport(Either::Left(socket)), permit));
     }
-    let seeds = state.control.list_authority_seeds();
+    let seeds = state.control.keys.list_authority_seeds();
     // Without the box, a connection would hold these 9 KiB before it is charged, even without TLS.
     let mut stream =
         Box::pin(state.tls.accept_stream(socket, seeds, local_address, &state.handshake_throttle))

@@ -77,7 +77,7 @@ fn register_server_metrics(registry: &mut Registry, state: &ServerState) {
     let HttpMetrics { responses, latency } = &state.metrics;
     registry.register("http_responses", "HTTP responses by status", responses.clone());
     registry.register("http_latency_seconds", "Time until the response headers", latency.clone());
-    let members = state.control.get_members();
+    let members = state.control.swarm.get_members();
     let live_count = members.iter().filter(|member| member.is_alive()).count();
     let degraded_count = members.iter().filter_map(|member| member.get_degradation()).count();
     let connections = &state.connection_limit;
@@ -92,9 +92,13 @@ fn register_server_metrics(registry: &mut Registry, state: &ServerState) {
         (
             "audit_queued_entries",
             "Actions that the audit log still lacks",
-            state.control.count_queued_audit_entries(),
+            state.control.audit.count_queued_audit_entries(),
         ),
-        ("catalog_revision", "Revision of tokens and types", state.control.get_catalog().revision),
+        (
+            "catalog_revision",
+            "Revision of tokens and types",
+            state.control.catalog.get_catalog().revision,
+        ),
     ];
     register_rows(registry, ConstGauge::new, gauges);
 }
@@ -165,7 +169,7 @@ fn register_error_metrics(
 ) {
     let errors = Family::<[(&str, String); 2], Counter>::default();
     // Each series starts at zero, because `increase` misses the first value of a new one.
-    for type_name in state.control.get_catalog().types.keys() {
+    for type_name in state.control.catalog.get_catalog().types.keys() {
         let totals = statistics.runtime.protocol.cell_errors_total.get(type_name);
         for source in ErrorSource::ALL {
             let labels = [("type", type_name.clone()), ("source", source.as_str().to_owned())];
@@ -177,7 +181,7 @@ fn register_error_metrics(
     registry.register("cell_errors", "Failed calls, timers and sends of hosted cells", errors);
 
     let [runs, failures] = [(); 2].map(|()| Family::<[(&str, String); 2], Counter>::default());
-    for info in state.control.get_catalog().list_active_deployments() {
+    for info in state.control.catalog.get_catalog().list_active_deployments() {
         let types = state.control.node().get_type_registry();
         let counts = types.get_run_counts(&info.type_name, info.deployment);
         let labels =

@@ -298,7 +298,7 @@ impl Session {
             match build_request(&control, &credential, call, deadline).await {
                 Ok(request) if is_audited => {
                     let call =
-                        control.submit_audited_call(&credential, "binary", request, deadline);
+                        control.audit.submit_audited_call(&credential, "binary", request, deadline);
                     _ = results.send((tag, Box::pin(call).await));
                 }
                 Ok(request) if is_prechecked => control.node().submit_tagged_prechecked(
@@ -362,10 +362,10 @@ async fn build_request(
     deadline: Deadline,
 ) -> Result<Request, CellError> {
     if !call.method.is_empty() {
-        return control.build_call(credential, call, deadline).await;
+        return control.authorizer.build_call(credential, call, deadline).await;
     }
-    control.authorize(credential, Scope::Read, &call.cell)?;
-    control.require_type(call.cell.type_name(), deadline).await?;
+    control.authorizer.authorize(credential, Scope::Read, &call.cell)?;
+    control.catalog.require_type(call.cell.type_name(), deadline).await?;
     Ok(Request::new(call.cell, Operation::GetVersion))
 }
 

@@ -71,7 +71,7 @@ impl ServerState {
     }
 
     pub fn find_profile(&self, replica: ReplicaId) -> Option<Profile> {
-        let members = self.control.get_members();
+        let members = self.control.swarm.get_members();
         members
             .iter()
             .map(|member| &member.profile)

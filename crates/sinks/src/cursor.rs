@@ -38,10 +38,11 @@ pub(crate) async fn read_cursors(
     deadline: Deadline,
 ) -> Result<BTreeMap<u64, Cursor>, CellError> {
     let scan = Operation::Scan { prefix: Bytes::new(), after: None, max_bytes: u32::MAX };
-    let page: StatePage = match control.submit_operation(get_cursor_cell(), scan, deadline).await {
-        Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
-        result => result?.decode_body()?,
-    };
+    let page: StatePage =
+        match control.swarm.submit_operation(get_cursor_cell(), scan, deadline).await {
+            Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
+            result => result?.decode_body()?,
+        };
     let decode_entry = |(key, entry): &(Bytes, Bytes)| {
         Some((u64::from_be_bytes(key[..].try_into().ok()?), serde_json::from_slice(entry).ok()?))
     };
@@ -59,7 +60,7 @@ async fn submit_writes(
     deadline: Deadline,
 ) -> Result<(), CellError> {
     let operation = Operation::Transact { conditions: Vec::new(), writes };
-    control.submit_operation(get_cursor_cell(), operation, deadline).await.map(drop)
+    control.swarm.submit_operation(get_cursor_cell(), operation, deadline).await.map(drop)
 }
 
 pub(crate) async fn write_cursor(
@@ -79,7 +80,7 @@ pub(crate) async fn remove_other_cursors(
     let deadline = Deadline::after(deadline.get_remaining_time() / 2);
     let mut cursors = read_cursors(control, deadline).await?;
     // The catalog is read last, so that it has the stream of each cursor.
-    for (_, stored) in scan_sinks(&control.refresh_catalog(deadline).await?.entries) {
+    for (_, stored) in scan_sinks(&control.catalog.refresh_catalog(deadline).await?.entries) {
         cursors.remove(&stored.stream_id);
     }
     if cursors.is_empty() {

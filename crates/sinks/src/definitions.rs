@@ -72,7 +72,8 @@ pub fn describe_sink(name: &str, sink: &Sink) -> SinkInfo {
 }
 
 pub async fn list_sinks(control: &Control, deadline: Deadline) -> Result<SinkList, CellError> {
-    let sinks = Vec::from_iter(scan_sinks(&control.refresh_catalog(deadline).await?.entries));
+    let sinks =
+        Vec::from_iter(scan_sinks(&control.catalog.refresh_catalog(deadline).await?.entries));
     let mut cursors = match sinks.iter().any(|(_, stored)| stored.sink.events.is_some()) {
         true => read_cursors(control, Deadline::after(deadline.get_remaining_time() / 2))
             .await
@@ -95,7 +96,7 @@ pub async fn check_sink(
     deadline: Deadline,
 ) -> Result<SinkCheck, CellError> {
     validate_sink(name, sink)?;
-    let entries = &control.refresh_catalog(deadline).await?.entries;
+    let entries = &control.catalog.refresh_catalog(deadline).await?.entries;
     let stored = entries.get::<StoredSink>(&format!("{KEY_PREFIX}{name}"));
     Ok(SinkCheck { is_changed: stored.is_none_or(|stored| stored.sink != *sink) })
 }
@@ -108,7 +109,7 @@ pub async fn put_sink(
     deadline: Deadline,
 ) -> Result<SinkInfo, CellError> {
     validate_sink(name, sink)?;
-    control.wait_for_clocks().await;
+    control.time.wait_for_clocks().await;
     let (key, clock) = (format!("{KEY_PREFIX}{name}"), control.node().read_clock());
     let new =
         StoredSink { sink: sink.clone(), stream_id: rand::random(), start_time: clock.swarm_time };
@@ -129,7 +130,7 @@ pub async fn put_sink(
         entries.insert(&key, &stored);
         Ok(())
     };
-    control.update_catalog(deadline, insert_sink).await?;
+    control.catalog.update_catalog(deadline, insert_sink).await?;
     _ = remove_other_cursors(control, deadline).await;
     // No node's clock may place an event from after this response before the start.
     tokio::time::sleep(clock.get_ordering_margin()).await;
@@ -149,7 +150,7 @@ pub async fn remove_sink(
         entries.remove(&key);
         Ok(describe_sink(name, &stored.sink))
     };
-    let removed = control.update_catalog(deadline, remove_entry).await?.value;
+    let removed = control.catalog.update_catalog(deadline, remove_entry).await?.value;
     _ = remove_other_cursors(control, deadline).await;
     Ok(removed)
 }

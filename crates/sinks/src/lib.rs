@@ -53,7 +53,7 @@ impl SinkService {
 
     /// An unchanged sink keeps its connections and its queues.
     fn read_sinks<T>(&self, read: impl FnOnce(&SinkTable) -> T) -> T {
-        let (catalog, mut sinks) = (self.control.get_catalog(), self.sinks.lock());
+        let (catalog, mut sinks) = (self.control.catalog.get_catalog(), self.sinks.lock());
         if !Arc::ptr_eq(&catalog, &sinks.0) {
             let activate_sink = |(name, stored): (String, StoredSink)| {
                 let unchanged = sinks.1.get(&name).filter(|sink| sink.stored == stored).cloned();

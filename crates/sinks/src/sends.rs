@@ -105,10 +105,12 @@ impl SinkService {
         }
         let name = attempt.destination.instance_name();
         let find_sink = || self.read_sinks(|sinks| sinks.get(name).cloned());
-        let is_stale = self.control.get_catalog().revision < attempt.catalog_revision;
+        let is_stale = self.control.catalog.get_catalog().revision < attempt.catalog_revision;
         if (is_stale || find_sink().is_none())
             && Box::pin(
-                self.control.refresh_catalog(Deadline::after(CATALOG_TIMEOUT.min(lifetime))),
+                self.control
+                    .catalog
+                    .refresh_catalog(Deadline::after(CATALOG_TIMEOUT.min(lifetime))),
             )
             .await
             .is_err()

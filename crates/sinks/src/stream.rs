@@ -33,7 +33,7 @@ impl SinkService {
     /// Keeps a task for each stream of this node.
     pub(crate) async fn supervise_streams(self: Arc<Self>) {
         let (mut catalog, mut members) =
-            (self.control.watch_catalog(), self.control.node().watch_members());
+            (self.control.catalog.watch_catalog(), self.control.node().watch_members());
         let mut tasks = BTreeMap::new();
         loop {
             let sinks = self.read_sinks(|sinks| Vec::from_iter(sinks.values().cloned()));
@@ -58,7 +58,7 @@ impl SinkService {
 
     /// Returns the name of this node if it must run the stream of `sink`.
     fn find_own_name(&self, sink: &ActiveSink) -> Option<String> {
-        let members = self.control.get_members();
+        let members = self.control.swarm.get_members();
         let candidates =
             members.iter().filter(|member| member.is_alive() && member.is_in_placement());
         let first = candidates.max_by_key(|member| {

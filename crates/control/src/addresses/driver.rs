@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::AddressService;
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, FloatingAddressService, PeerService, ServiceId};
 
 const SUBNET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -57,14 +57,15 @@ impl AddressService {
     }
 }
 
-impl Control {
+impl FloatingAddressService {
     pub(super) async fn run_election<F: Future<Output = ()>>(
         self: &Arc<Self>,
         service: &AddressService,
         stop_signal: impl Future<Output = ()>,
         notify_cut_off: impl Fn() -> F,
     ) {
-        let (mut catalog, mut members) = (self.watch_catalog(), self.node.watch_members());
+        let (mut catalog, mut members) =
+            (self.catalog.watch_catalog(), self.swarm.node.watch_members());
         catalog.mark_changed();
         let (mut calls, mut stop_signal) = (JoinSet::new(), pin!(stop_signal));
         let (mut subnet_check_time, mut is_stopping) = (Instant::now(), false);
@@ -81,8 +82,8 @@ impl Control {
                 () = sleep(if is_idle { SUBNET_CHECK_INTERVAL } else { TICK_INTERVAL }) => false,
             };
             if is_configuration_changed {
-                let pool = self.get_catalog().get_address_pool();
-                let members = self.get_members();
+                let pool = self.catalog.get_catalog().get_address_pool();
+                let members = self.swarm.get_members();
                 let candidates = members
                     .iter()
                     .filter(|member| member.is_in_placement() || member.get_degradation().is_some())
@@ -112,8 +113,8 @@ impl Control {
     }
 
     pub(super) fn find_local_member(&self) -> Option<Member> {
-        let replica = self.node.get_replica_id();
-        self.get_members().iter().find(|member| member.profile.replica == replica).cloned()
+        let replica = self.swarm.node.get_replica_id();
+        self.swarm.get_members().iter().find(|member| member.profile.replica == replica).cloned()
     }
 
     async fn advance_election<F: Future<Output = ()>>(
@@ -146,7 +147,7 @@ impl Control {
             notify_cut_off().await;
             service.drain_connections(&changes.released).await;
         }
-        self.addresses.connections.reset_connections(&changes.released);
+        self.connections.reset_connections(&changes.released);
         if let Ok(Err(error)) =
             service.access_network(move |network| network.apply_changes(&changes)).await
         {
@@ -159,7 +160,9 @@ impl Control {
     async fn send_probe(&self, peer: ReplicaId, probe: &Probe) -> Option<ProbeReply> {
         let deadline = Deadline::after(PROBE_TIMEOUT);
         while !deadline.get_remaining_time().is_zero() {
-            if let Ok(reply) = self.call_service(peer, probe, Priority::Control, deadline).await {
+            if let Ok(reply) =
+                self.swarm.call_service(peer, probe, Priority::Control, deadline).await
+            {
                 return Some(reply);
             }
             sleep(TICK_INTERVAL.min(deadline.get_remaining_time())).await;
@@ -169,7 +172,7 @@ impl Control {
 
     async fn run_probe(self: Arc<Self>, peer: ReplicaId, probe: Probe) {
         let reply = self.send_probe(peer, &probe).await;
-        if let Some(service) = self.addresses.service.get() {
+        if let Some(service) = self.service.get() {
             service.election.lock().handle_probe_result(Instant::now(), peer, reply);
         }
     }
@@ -195,7 +198,7 @@ impl Control {
             results.push(self.run_quorum_check(check));
         }
         let has_quorum = results.any(std::future::ready).await;
-        let Some(service) = self.addresses.service.get() else { return };
+        let Some(service) = self.service.get() else { return };
         let mut election = service.election.lock();
         if !has_quorum && !election.list_held_addresses().is_empty() {
             tracing::warn!("this node reaches no majority of the members, or of its zone");
@@ -208,7 +211,7 @@ impl Control {
         _caller: ReplicaId,
         probe: Probe,
     ) -> Result<ProbeReply, CellError> {
-        let service = self.addresses.service.get();
+        let service = self.service.get();
         Ok(service
             .map(|service| service.election.lock().handle_probe(Instant::now(), probe))
             .unwrap_or_default())

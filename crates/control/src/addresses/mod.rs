@@ -10,13 +10,7 @@ use std::time::Instant;
 use cellswarm_floating::{ConnectionRegistry, Election, HostNetwork};
 use parking_lot::Mutex;
 
-use crate::Control;
-
-#[derive(Default)]
-pub(crate) struct AddressState {
-    connections: ConnectionRegistry,
-    service: OnceLock<AddressService>,
-}
+use crate::{CatalogStore, Swarm};
 
 struct AddressService {
     election: Mutex<Election>,
@@ -50,10 +44,27 @@ fn open_network(has_wildcard_listeners: bool, has_mqtt: bool) -> Result<Arc<Host
     })
 }
 
-impl Control {
+/// Manages the pool of floating addresses, and holds this node's share.
+pub struct FloatingAddressService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+    connections: ConnectionRegistry,
+    service: OnceLock<AddressService>,
+}
+
+impl FloatingAddressService {
+    pub(crate) fn new(swarm: &Swarm, catalog: &Arc<CatalogStore>) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            catalog: catalog.clone(),
+            connections: ConnectionRegistry::default(),
+            service: OnceLock::new(),
+        })
+    }
+
     /// The listeners add each connection here, so that its client notices a move of its address.
     pub fn client_connections(&self) -> &ConnectionRegistry {
-        &self.addresses.connections
+        &self.connections
     }
 
     /// Holds this node's share of the floating addresses until `stop_signal` completes, and then
@@ -68,8 +79,8 @@ impl Control {
         stop_signal: impl Future<Output = ()>,
         notify_cut_off: impl Fn() -> F,
     ) {
-        let service = self.addresses.service.get_or_init(|| {
-            let connections = self.addresses.connections.clone();
+        let service = self.service.get_or_init(|| {
+            let connections = self.connections.clone();
             AddressService {
                 election: Election::new(Instant::now(), node_name, connections, rand::random())
                     .into(),
@@ -80,7 +91,7 @@ impl Control {
     }
 
     pub(crate) fn start_address_services(self: &Arc<Self>) {
-        self.register_service(Self::handle_address_probe);
-        self.register_service(Self::handle_address_check);
+        self.swarm.register_service(self, Self::handle_address_probe);
+        self.swarm.register_service(self, Self::handle_address_check);
     }
 }

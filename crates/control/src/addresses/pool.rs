@@ -16,7 +16,7 @@ use cellswarm_membership::normalize_label;
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, CatalogEntries, Control, Deadline, PeerService, ServiceId};
+use crate::{Catalog, CatalogEntries, Deadline, FloatingAddressService, PeerService, ServiceId};
 
 const POOL_KEY: &str = "floating-addresses";
 /// The zone of each address of the pool that has one.
@@ -59,7 +59,7 @@ fn create_conflict_error(address: Ipv4Addr, user: &str) -> CellError {
     ))
 }
 
-impl Control {
+impl FloatingAddressService {
     /// An address that is already in the pool gets `zone`.
     pub async fn add_floating_addresses(
         &self,
@@ -67,7 +67,7 @@ impl Control {
         zone: Option<&str>,
         deadline: Deadline,
     ) -> Result<AddressPool, CellError> {
-        let catalog = self.refresh_catalog(deadline).await?;
+        let catalog = self.catalog.refresh_catalog(deadline).await?;
         let pool = catalog.list_floating_addresses();
         let new_addresses = range.list_addresses().filter(|address| !pool.contains(address));
         let zone = zone.map(normalize_label);
@@ -84,7 +84,7 @@ impl Control {
         range: AddressRange,
         deadline: Deadline,
     ) -> Result<AddressPool, CellError> {
-        let pool = self.refresh_catalog(deadline).await?.list_floating_addresses();
+        let pool = self.catalog.refresh_catalog(deadline).await?.list_floating_addresses();
         let removed: BTreeSet<_> =
             range.list_addresses().filter(|address| pool.contains(address)).collect();
         if removed.is_empty() {
@@ -115,7 +115,7 @@ impl Control {
             entries.insert(ZONES_KEY, &BTreeMap::from_iter(zones));
             Ok(AddressPool { addresses })
         };
-        let pool = self.update_catalog(deadline, edit_entries).await?.value;
+        let pool = self.catalog.update_catalog(deadline, edit_entries).await?.value;
         tracing::info!(address_count = pool.addresses.len(), "changed the floating addresses");
         Ok(pool)
     }
@@ -128,7 +128,7 @@ impl Control {
         zone: Option<&String>,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        let members = self.get_members();
+        let members = self.swarm.get_members();
         let zone_members = members.iter().filter(|member| member.profile.zone.as_ref() == zone);
         let zone_peers = Vec::from_iter(zone_members.map(|member| member.profile.replica));
         if let Some(zone) = zone.filter(|_| zone_peers.is_empty()) {
@@ -146,8 +146,8 @@ impl Control {
             }
         }
         let (mut unchecked, mut first_fault) = (AddressCheck(addresses), None);
-        let mut peers = self.sample_live_peers(usize::MAX);
-        peers.push(self.node.get_replica_id());
+        let mut peers = self.swarm.sample_live_peers(usize::MAX);
+        peers.push(self.swarm.node.get_replica_id());
         peers.retain(|peer| zone.is_none() || zone_peers.contains(peer));
         while let Some(address) = unchecked.0.first() {
             let Some(peer) = peers.pop() else {
@@ -156,7 +156,7 @@ impl Control {
                 return Err(ErrorCode::InvalidRequest
                     .with_message(format!("no node can hold {address}: {fault}")));
             };
-            match self.call_service(peer, &unchecked, Priority::Live, deadline).await? {
+            match self.swarm.call_service(peer, &unchecked, Priority::Live, deadline).await? {
                 Ok(checked) => unchecked.0.retain(|address| !checked.contains(address)),
                 Err(fault) => first_fault = first_fault.or(Some(fault)),
             }
@@ -169,7 +169,7 @@ impl Control {
         _caller: ReplicaId,
         AddressCheck(mut addresses): AddressCheck,
     ) -> Result<Result<Vec<Ipv4Addr>, String>, CellError> {
-        let Some(service) = self.addresses.service.get() else {
+        let Some(service) = self.service.get() else {
             return Ok(Err("the node is starting".into()));
         };
         let check = move |network: &HostNetwork| {

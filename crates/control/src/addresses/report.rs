@@ -2,15 +2,15 @@
 
 use cellswarm_api::{FloatingAddress, NodeNetwork, NodeStatus};
 
-use crate::Control;
+use crate::FloatingAddressService;
 
 const NEIGHBOR_LIMIT_PATH: &str = "/proc/sys/net/ipv4/neigh/default/gc_thresh3";
 const NEIGHBOR_TABLE_PATH: &str = "/proc/net/arp";
 
-impl Control {
+impl FloatingAddressService {
     pub(crate) fn describe_network(&self) -> NodeNetwork {
         let mut report = NodeNetwork::default();
-        if let Some(service) = self.addresses.service.get() {
+        if let Some(service) = self.service.get() {
             let held_addresses = service.election.lock().list_held_addresses();
             report
                 .floating_addresses
@@ -22,7 +22,7 @@ impl Control {
         };
         let mqtt_port = profile.mqtt_address.map(|address| address.port());
         report.is_mqtt_disabled = mqtt_port.is_none();
-        for (server, count) in self.addresses.connections.count_connections() {
+        for (server, count) in self.connections.count_connections() {
             if let Some(total) = report.floating_addresses.get_mut(server.ip()) {
                 *total += count;
             } else if Some(server.port()) == mqtt_port {
@@ -39,7 +39,7 @@ impl Control {
 
     /// Returns the pool, with the holders and connections that `nodes` report.
     pub fn describe_floating_addresses(&self, nodes: &[NodeStatus]) -> Vec<FloatingAddress> {
-        let pool = self.get_catalog().get_address_pool();
+        let pool = self.catalog.get_catalog().get_address_pool();
         let describe_address = |(address, zone)| FloatingAddress {
             address,
             zone,

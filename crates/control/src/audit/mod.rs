@@ -15,10 +15,9 @@ use std::time::Duration;
 use cellswarm_api::AuditEntry;
 use cellswarm_types::audit::{AUDIT_CELL_KIND, AuditKey};
 use cellswarm_types::{CellName, CellResult, ErrorCode, Operation, Request};
-pub(crate) use writer::AuditQueue;
 
 use crate::tokens::TOKEN_SECRET_PREFIX;
-use crate::{Control, Credential, Deadline};
+use crate::{Authorizer, Credential, Deadline, Swarm};
 
 const MAX_TEXT_BYTES: usize = 256;
 /// An action waits for its entry at most this long, and at most a third of its own timeout.
@@ -38,7 +37,7 @@ pub struct Action<'a> {
 
 /// The entry of a running action. If it is dropped, the outcome stays unknown.
 pub struct RunningAction {
-    control: Arc<Control>,
+    log: Arc<AuditLog>,
     key: AuditKey,
     entry: AuditEntry,
 }
@@ -82,11 +81,26 @@ impl RunningAction {
             Err(code) => code.as_str(),
         };
         self.entry.outcome = Some(outcome.into());
-        self.control.audit_queue.update_entry(self.key, &self.entry);
+        self.log.queue.update_entry(self.key, &self.entry);
     }
 }
 
-impl Control {
+/// Writes and reads the audit log.
+pub struct AuditLog {
+    swarm: Swarm,
+    authorizer: Arc<Authorizer>,
+    queue: writer::AuditQueue,
+}
+
+impl AuditLog {
+    pub(crate) fn new(swarm: &Swarm, authorizer: &Arc<Authorizer>) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            authorizer: authorizer.clone(),
+            queue: writer::AuditQueue::default(),
+        })
+    }
+
     /// Stores the entry of `action`, and returns when the action may start.
     pub async fn record_action(
         self: &Arc<Self>,
@@ -107,13 +121,13 @@ impl Control {
         };
         let token_hash = u64::from_str_radix(token_id, 16).unwrap_or_default() as u32;
         let group = token_hash << 1 | u32::from(action.is_per_cell);
-        let key = AuditKey::new(self.node.read_clock().swarm_time, group, rand::random());
+        let key = AuditKey::new(self.swarm.node.read_clock().swarm_time, group, rand::random());
         let timeout = MAX_WAIT.min(deadline.get_remaining_time() / 3);
         _ = tokio::time::timeout(timeout, self.store_audit_entry(key, &entry)).await;
-        RunningAction { control: self.clone(), key, entry }
+        RunningAction { log: self.clone(), key, entry }
     }
 
-    /// Like [`Self::record_action`], for a result of [`Self::build_call`]. It gives the call a cause ID. A
+    /// Like [`Self::record_action`], for a result of [`Authorizer::build_call`]. It gives the call a cause ID. A
     /// read has no entry.
     pub async fn record_call(
         self: &Arc<Self>,
@@ -125,7 +139,7 @@ impl Control {
         let Operation::Call { method, is_read_only: false, .. } = &request.operation else {
             return None;
         };
-        let (method, cause_id) = (method.clone(), self.track_cause(request, credential));
+        let (method, cause_id) = (method.clone(), self.authorizer.track_cause(request, credential));
         let action = Action {
             interface,
             name: CALL_ACTION,
@@ -137,7 +151,7 @@ impl Control {
         Some(self.record_action(credential, action, deadline).await)
     }
 
-    /// Records a result of [`Self::build_call`], submits it, and records its outcome.
+    /// Records a result of [`Authorizer::build_call`], submits it, and records its outcome.
     pub async fn submit_audited_call(
         self: &Arc<Self>,
         credential: &Credential,
@@ -146,7 +160,7 @@ impl Control {
         deadline: Deadline,
     ) -> CellResult {
         let action = self.record_call(credential, interface, &mut request, deadline).await;
-        let result = self.node.submit(request, deadline.get_remaining_time()).await;
+        let result = self.swarm.node.submit(request, deadline.get_remaining_time()).await;
         if let Some(action) = action {
             action.record_call_result(&result);
         }
@@ -162,15 +176,15 @@ impl Control {
             interface: "http".into(),
             ..self.create_audit_entry()
         };
-        let key = AuditKey::new(self.node.read_clock().swarm_time, 0, rand::random());
-        self.audit_queue.update_entry(key, &entry);
+        let key = AuditKey::new(self.swarm.node.read_clock().swarm_time, 0, rand::random());
+        self.queue.update_entry(key, &entry);
     }
 
     fn create_audit_entry(&self) -> AuditEntry {
-        let (members, replica) = (self.get_members(), self.node.get_replica_id());
+        let (members, replica) = (self.swarm.get_members(), self.swarm.node.get_replica_id());
         let member = members.iter().find(|member| member.profile.replica == replica);
         AuditEntry {
-            time_ms: self.node.read_clock().calendar.unix_ms,
+            time_ms: self.swarm.node.read_clock().calendar.unix_ms,
             node: member.map(|member| member.profile.name.clone()).unwrap_or_default(),
             ..AuditEntry::default()
         }

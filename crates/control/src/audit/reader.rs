@@ -16,7 +16,7 @@ use hex::FromHex;
 use serde::{Deserialize, Serialize};
 
 use super::get_audit_cell;
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{AuditLog, Deadline, PeerService, ServiceId};
 
 const DEFAULT_LIMIT: u32 = 200;
 /// A page reads this much of each cell.
@@ -83,18 +83,22 @@ fn validate_query(query: &AuditQuery) -> Result<Option<AuditKey>, CellError> {
     after.transpose().map_err(|_| create_error("after must be the \"next\" of the previous page"))
 }
 
-impl Control {
+impl AuditLog {
     /// Returns one page of the entries that match `query`.
     pub async fn list_audit_entries(
         &self,
         query: &AuditQuery,
         deadline: Deadline,
     ) -> Result<AuditList, CellError> {
-        let limit = crate::listing::parse_limit(query.limit, DEFAULT_LIMIT, MAX_AUDIT_PAGE_LENGTH)?;
-        let (clock, after) = (self.node.read_clock(), validate_query(query)?);
+        let limit = crate::directory::listing::parse_limit(
+            query.limit,
+            DEFAULT_LIMIT,
+            MAX_AUDIT_PAGE_LENGTH,
+        )?;
+        let (clock, after) = (self.swarm.node.read_clock(), validate_query(query)?);
         let now = clock.calendar.unix_ms;
         let since = query.since.as_deref().map_or(Ok(0), |text| parse_past_time(text, now))?;
-        let members = self.get_members();
+        let members = self.swarm.get_members();
         let down_members =
             members.iter().filter(|member| !member.is_alive() && member.mode != Mode::Removed);
         let down_node_count = down_members.count() as u32;
@@ -131,8 +135,10 @@ impl Control {
     ) -> MergedEntries {
         let step_timeout = (deadline.get_remaining_time() * 2 / 5).min(MAX_STEP_TIMEOUT);
         let (mut merged, request) = (MergedEntries::default(), QueuedEntryQuery { after });
-        let (nodes, survey_deadline) = (self.list_live_replicas(), Deadline::after(step_timeout));
-        let mut replies = self.survey_members(nodes, &request, Duration::ZERO, || survey_deadline);
+        let (nodes, survey_deadline) =
+            (self.swarm.list_live_replicas(), Deadline::after(step_timeout));
+        let mut replies =
+            self.swarm.survey_members(nodes, &request, Duration::ZERO, || survey_deadline);
         while let Some((_, reply)) = replies.next().await {
             list.is_complete &= reply.is_ok();
             merged.add_page(reply.unwrap_or_default());
@@ -158,7 +164,7 @@ impl Control {
         let after = after.map(|key| Bytes::copy_from_slice(&key.0));
         let scan = Operation::Scan { prefix: Bytes::new(), after, max_bytes: SCAN_BYTES };
         let StatePage { entries, has_more } =
-            match self.submit_operation(get_audit_cell(index), scan, deadline).await {
+            match self.swarm.submit_operation(get_audit_cell(index), scan, deadline).await {
                 Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
                 result => result?.decode_body()?,
             };
@@ -176,6 +182,6 @@ impl Control {
         _caller: ReplicaId,
         query: QueuedEntryQuery,
     ) -> Result<SourcePage, CellError> {
-        Ok(self.audit_queue.list_entries(query.after, MAX_QUEUED_ENTRY_COUNT))
+        Ok(self.queue.list_entries(query.after, MAX_QUEUED_ENTRY_COUNT))
     }
 }

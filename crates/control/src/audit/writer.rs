@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::get_audit_cell;
-use crate::{Control, Deadline};
+use crate::{AuditLog, Deadline};
 
 const FILE_NAME: &str = "audit-entries";
 /// Holds about 4,000 entries.
@@ -120,19 +120,19 @@ impl AuditQueue {
     }
 }
 
-impl Control {
+impl AuditLog {
     /// Loads the entries that this node's last run has not committed.
     pub(crate) async fn start_audit_services(self: &Arc<Self>) {
-        let content = self.node.read_file(FILE_NAME).await.ok().flatten();
+        let content = self.swarm.node.read_file(FILE_NAME).await.ok().flatten();
         let (entries, lost_count): (Vec<(AuditKey, Bytes)>, u64) =
             content.and_then(|content| codec::decode(&content).ok()).unwrap_or_default();
         let uses_file = !entries.is_empty();
         for (key, bytes) in entries.into_iter().rev() {
-            self.audit_queue.insert_entry(key, bytes, true);
+            self.queue.insert_entry(key, bytes, true);
         }
-        let state = &mut *self.audit_queue.state.lock();
+        let state = &mut *self.queue.state.lock();
         (state.lost_count, state.uses_file) = (state.lost_count + lost_count, uses_file);
-        self.register_service(Self::handle_queued_entry_query);
+        self.swarm.register_service(self, Self::handle_queued_entry_query);
         tokio::spawn(self.clone().write_audit_file());
         for index in 0..AUDIT_CELL_COUNT {
             tokio::spawn(self.clone().write_audit_cell(index));
@@ -141,15 +141,16 @@ impl Control {
 
     /// Returns the number of this node's entries that are not committed yet, or that were refused.
     pub fn count_queued_audit_entries(&self) -> u64 {
-        let state = self.audit_queue.state.lock();
+        let state = self.queue.state.lock();
         state.entries.len() as u64 + state.lost_count
     }
 
     /// Returns once the entry is committed, or on this node's disk.
     pub(super) async fn store_audit_entry(&self, key: AuditKey, entry: &AuditEntry) {
-        let queue = &self.audit_queue;
+        let queue = &self.queue;
         queue.update_entry(key, entry);
-        let commit_wait = if self.node.is_in_minority() { Duration::ZERO } else { COMMIT_WAIT };
+        let commit_wait =
+            if self.swarm.node.is_in_minority() { Duration::ZERO } else { COMMIT_WAIT };
         if timeout(commit_wait, queue.wait_until_durable(key)).await.is_err() {
             queue.request_file_write();
             queue.wait_until_durable(key).await;
@@ -157,7 +158,7 @@ impl Control {
     }
 
     async fn write_audit_cell(self: Arc<Self>, index: usize) {
-        let queue = &self.audit_queue;
+        let queue = &self.queue;
         loop {
             let batch: Vec<_> = {
                 let state = queue.state.lock();
@@ -176,7 +177,9 @@ impl Control {
             let writes = batch.iter().map(build_write).collect();
             let operation = Operation::Transact { conditions: Vec::new(), writes };
             let (cell, deadline) = (get_audit_cell(index), Deadline::after(WRITE_TIMEOUT));
-            if let Err(error) = Box::pin(self.submit_operation(cell, operation, deadline)).await {
+            if let Err(error) =
+                Box::pin(self.swarm.submit_operation(cell, operation, deadline)).await
+            {
                 tracing::debug!(%error, "cannot write to the audit log");
                 if !queue.state.lock().uses_file {
                     queue.request_file_write();
@@ -198,17 +201,17 @@ impl Control {
             details: format!("{lost_count} earlier actions through this node have no entry"),
             ..self.create_audit_entry()
         };
-        let key = AuditKey::new(self.node.read_clock().swarm_time, 0, rand::random());
-        self.audit_queue.update_entry(key, &entry);
+        let key = AuditKey::new(self.swarm.node.read_clock().swarm_time, 0, rand::random());
+        self.queue.update_entry(key, &entry);
     }
 
     async fn write_audit_file(self: Arc<Self>) {
-        let queue = &self.audit_queue;
+        let queue = &self.queue;
         loop {
             queue.file_writer.notified().await;
             let (entries, _) = queue.list_entries(None, usize::MAX);
             let content = codec::encode(&(&entries, queue.state.lock().lost_count));
-            if let Err(error) = self.node.write_file(FILE_NAME, content.into()).await {
+            if let Err(error) = self.swarm.node.write_file(FILE_NAME, content.into()).await {
                 tracing::warn!(%error, "cannot write the file {FILE_NAME}");
                 sleep(RETRY_DELAY).await;
                 queue.file_writer.notify_one();

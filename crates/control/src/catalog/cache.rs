@@ -3,27 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellswarm_api::DeploymentInfo;
+use cellswarm_engine::Rollout;
 use cellswarm_storage::NamedFiles;
 use cellswarm_types::{CellError, ErrorCode, codec};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 
-use super::refresh::RefreshState;
-use super::shard::ShardMap;
 use super::{Catalog, CatalogEntries, Shard};
-use crate::Control;
+use crate::CatalogStore;
+use crate::key_ring::apply_key_ring;
 
 pub(crate) const CATALOG_FILE_NAME: &str = "catalog";
 const PERSIST_RETRY_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-pub(crate) struct CatalogCache {
-    current: watch::Sender<Arc<Catalog>>,
-    /// Locked during a write, so that an older revision never replaces a newer one on disk.
-    persisted_revisions: ShardMap<Mutex<u64>>,
-    /// Locked during a commit, so that updates through this node do not conflict with each other.
-    pub(super) commit_locks: ShardMap<Mutex<()>>,
-    pub(super) refresh: RefreshState,
-}
 
 impl Catalog {
     /// Returns the shards that are intact on disk. Blocks on the disk.
@@ -40,14 +31,14 @@ impl Catalog {
     }
 }
 
-impl Control {
+impl CatalogStore {
     /// Returns this node's copy, which can be stale.
     pub fn get_catalog(&self) -> Arc<Catalog> {
-        self.catalog.current.borrow().clone()
+        self.current.borrow().clone()
     }
 
     pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
-        self.catalog.current.subscribe()
+        self.current.subscribe()
     }
 
     /// Makes the committed `entries` this node's copy of `shard`, unless that is already as recent.
@@ -55,9 +46,9 @@ impl Control {
         let revision = entries.get_revision();
         if shard == Shard::Main && revision > self.get_catalog().revision {
             // This compares with the current copy, so it must precede the replacement.
-            self.apply_key_ring(&entries.clone().into());
+            apply_key_ring(self, &entries.clone().into());
         }
-        let is_adopted = self.catalog.current.send_if_modified(|catalog| {
+        let is_adopted = self.current.send_if_modified(|catalog| {
             let is_newer = revision > catalog.get_shard(shard).get_revision();
             if is_newer {
                 Arc::make_mut(catalog).set_shard(shard, entries);
@@ -72,8 +63,8 @@ impl Control {
         self.credentials.remove_revoked(&catalog);
         if shard == Shard::Main {
             self.report_rollouts(&catalog);
-            self.node.set_placement_rules(catalog.placement_rules.clone(), catalog.revision);
-            self.node.raise_catalog_version(revision);
+            self.swarm.node.set_placement_rules(catalog.placement_rules.clone(), catalog.revision);
+            self.swarm.node.raise_catalog_version(revision);
         }
     }
 
@@ -83,10 +74,11 @@ impl Control {
             if shard != Shard::Main && self.get_catalog().get_listed_revision(shard) == 0 {
                 continue;
             }
-            let contents = self.node.read_file(&shard.format_file_name()).await.ok().flatten();
+            let contents =
+                self.swarm.node.read_file(&shard.format_file_name()).await.ok().flatten();
             let entries = contents.and_then(|bytes| codec::decode::<CatalogEntries>(&bytes).ok());
             if let Some(entries) = entries {
-                *self.catalog.persisted_revisions[shard].lock().await = entries.get_revision();
+                *self.persisted_revisions[shard].lock().await = entries.get_revision();
                 self.adopt_shard(shard, entries);
             }
         }
@@ -94,13 +86,16 @@ impl Control {
 
     /// Returns when the current copy of `shard`, or a later one, is on disk.
     pub(super) async fn persist_shard(&self, shard: Shard) -> Result<(), CellError> {
-        let mut persisted_revision = self.catalog.persisted_revisions[shard].lock().await;
+        let mut persisted_revision = self.persisted_revisions[shard].lock().await;
         let entries = self.get_catalog().get_shard(shard).clone();
         if entries.get_revision() > *persisted_revision {
             let contents = codec::encode(&entries).into();
-            self.node.write_file(&shard.format_file_name(), contents).await.map_err(|error| {
-                ErrorCode::Unavailable.with_message(format!("cannot store the catalog: {error}"))
-            })?;
+            self.swarm.node.write_file(&shard.format_file_name(), contents).await.map_err(
+                |error| {
+                    ErrorCode::Unavailable
+                        .with_message(format!("cannot store the catalog: {error}"))
+                },
+            )?;
             *persisted_revision = entries.get_revision();
         }
         Ok(())
@@ -117,5 +112,18 @@ impl Control {
                 }
             }
         }
+    }
+
+    /// Tells the engine which deployment each cell runs. An outdated `catalog` has no effect.
+    pub(crate) fn report_rollouts(&self, catalog: &Catalog) {
+        let create_rollout = |stable: &DeploymentInfo| Rollout {
+            stable: stable.deployment,
+            equivalent_deployments: stable.equivalent_deployments.clone(),
+            canary: (catalog.canaries.get(&stable.type_name))
+                .and_then(|info| Some((info.deployment, info.canary.clone()?))),
+        };
+        let rollouts =
+            catalog.types.iter().map(|(name, info)| (name.clone(), create_rollout(info)));
+        self.swarm.node.get_type_registry().set_catalog(catalog.revision, rollouts);
     }
 }

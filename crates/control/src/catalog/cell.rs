@@ -5,9 +5,9 @@ use cellswarm_types::{CellError, ErrorCode, Operation, StatePage, Version};
 
 use super::Shard;
 use super::snapshot::{CatalogEntries, REVISION_KEY};
-use crate::{Control, Deadline};
+use crate::{CatalogStore, Deadline};
 
-impl Control {
+impl CatalogStore {
     /// Returns the entries with `prefix` and the cell's version, from a quorum read.
     pub(super) async fn read_catalog_cell(
         &self,
@@ -17,7 +17,7 @@ impl Control {
     ) -> Result<(CatalogEntries, Version), CellError> {
         let max_bytes = shard.get_max_bytes() as u32 + 1;
         let scan = Operation::Scan { prefix: prefix.into(), after: None, max_bytes };
-        match self.submit_operation(shard.get_cell(), scan, deadline).await {
+        match self.swarm.submit_operation(shard.get_cell(), scan, deadline).await {
             Ok(response) => {
                 Ok((response.decode_body::<StatePage>()?.entries.into(), response.version))
             }
@@ -47,6 +47,6 @@ impl Control {
             conditions: vec![(Bytes::from(REVISION_KEY), stored_revision)],
             writes: edited.list_writes_since(stored),
         };
-        self.submit_operation(shard.get_cell(), transaction, deadline).await.map(drop)
+        self.swarm.submit_operation(shard.get_cell(), transaction, deadline).await.map(drop)
     }
 }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::shard::ShardMap;
 use super::snapshot::REVISION_KEY;
 use super::{Catalog, CatalogEntries, Shard};
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{CatalogStore, Deadline, PeerService, ServiceId};
 
 /// Limits the whole swarm to 500 quorum reads a second.
 const MIN_READ_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
@@ -65,15 +65,15 @@ impl PeerService for QueryShardRevisions {
     type Reply = Vec<u64>;
 }
 
-impl Control {
+impl CatalogStore {
     /// Returns a catalog whose main shard has every change that was committed before this call.
     pub async fn refresh_catalog(&self, deadline: Deadline) -> Result<Arc<Catalog>, CellError> {
-        self.get_genesis()?;
+        self.swarm.get_genesis()?;
         let request_time = Instant::now();
         let is_fresh = |read: CompletedRead| read.has_succeeded && read.start_time > request_time;
-        let mut last_read = self.catalog.refresh.last_read.subscribe();
+        let mut last_read = self.refresh.last_read.subscribe();
         while !last_read.borrow_and_update().is_some_and(is_fresh) {
-            self.catalog.refresh.requests.notify_one();
+            self.refresh.requests.notify_one();
             let activity =
                 "reading the catalog of tokens and types from a majority of its replicas";
             deadline.run(activity, last_read.changed()).await?.expect("self owns the sender");
@@ -82,8 +82,8 @@ impl Control {
     }
 
     pub(super) async fn serve_refresh_requests(self: Arc<Self>) {
-        let state = &self.catalog.refresh;
-        let count_members = || self.get_members().len().max(1) as u32;
+        let state = &self.refresh;
+        let count_members = || self.swarm.get_members().len().max(1) as u32;
         loop {
             let idle_interval = IDLE_READ_INTERVAL_PER_MEMBER * count_members();
             let idle_interval = idle_interval.mul_f64(rand::random_range(0.0..2.0));
@@ -102,7 +102,7 @@ impl Control {
     }
 
     pub(super) async fn follow_gossiped_revision(self: Arc<Self>) {
-        let mut gossiped = self.node.watch_catalog_version();
+        let mut gossiped = self.swarm.node.watch_catalog_version();
         while gossiped.wait_for(|&revision| revision > self.get_catalog().revision).await.is_ok() {
             sleep(GOSSIP_REACTION_DELAY).await;
             let revision = *gossiped.borrow();
@@ -154,8 +154,8 @@ impl Control {
         if is_current() {
             return Ok(());
         }
-        let _guard = self.catalog.refresh.fetch_locks[shard].lock().await;
-        let mut peers = self.sample_live_peers(PEER_FETCH_ATTEMPTS);
+        let _guard = self.refresh.fetch_locks[shard].lock().await;
+        let mut peers = self.swarm.sample_live_peers(PEER_FETCH_ATTEMPTS);
         while !is_current() {
             let Some(peer) = peers.pop() else {
                 let (entries, _) =
@@ -172,7 +172,7 @@ impl Control {
             let request = FetchCatalog { shard, min_revision };
             let deadline = Deadline::after(PEER_FETCH_TIMEOUT);
             if let Ok(Some(entries)) =
-                self.call_service(peer, &request, Priority::Live, deadline).await
+                self.swarm.call_service(peer, &request, Priority::Live, deadline).await
             {
                 self.adopt_shard(shard, entries);
             }
@@ -186,12 +186,14 @@ impl Control {
         members: &[Member],
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        for (peer, revisions) in self.call_members(members, &QueryShardRevisions, deadline).await? {
+        for (peer, revisions) in
+            self.swarm.call_members(members, &QueryShardRevisions, deadline).await?
+        {
             for (shard, min_revision) in Shard::list_all().zip(revisions) {
                 if self.get_catalog().get_shard(shard).get_revision() < min_revision {
                     let request = FetchCatalog { shard, min_revision };
                     let entries =
-                        self.call_service(peer, &request, Priority::Live, deadline).await?;
+                        self.swarm.call_service(peer, &request, Priority::Live, deadline).await?;
                     entries.into_iter().for_each(|entries| self.adopt_shard(shard, entries));
                 }
             }
@@ -216,5 +218,24 @@ impl Control {
         let catalog = self.get_catalog();
         let entries = catalog.get_shard(request.shard);
         Ok((entries.get_revision() >= request.min_revision).then(|| entries.clone()))
+    }
+
+    /// Runs `query` on this node's copy and, if it fails there, on a fresh one.
+    pub(crate) async fn query_catalog<T>(
+        &self,
+        deadline: Deadline,
+        query: impl Fn(&Catalog) -> Result<T, CellError>,
+    ) -> Result<T, CellError> {
+        if let Ok(value) = query(&self.get_catalog()) {
+            return Ok(value);
+        }
+        // Boxing keeps the rare path's state out of every request's future.
+        query(&*Box::pin(self.refresh_catalog(deadline)).await?)
+    }
+
+    /// Fails with `unknown_type` unless `type_name` is deployed.
+    pub async fn require_type(&self, type_name: &str, deadline: Deadline) -> Result<(), CellError> {
+        self.query_catalog(deadline, |catalog| catalog.get_current_deployment(type_name).map(drop))
+            .await
     }
 }

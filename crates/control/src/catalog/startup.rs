@@ -6,11 +6,11 @@ use cellswarm_types::CellError;
 use tokio::time::sleep;
 
 use super::Shard;
-use crate::{Control, Deadline};
+use crate::{CatalogStore, Deadline};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-impl Control {
+impl CatalogStore {
     /// Like [`Self::refresh_catalog`], for the token shards too. While the catalog has no majority, as
     /// after a blackout, the revision that the running nodes know is sufficient.
     pub async fn refresh_at_startup(&self, deadline: Deadline) -> Result<(), CellError> {
@@ -29,9 +29,9 @@ impl Control {
         let mut required_revision = None;
         // The sleep lets the replicas of the catalog answer after the first peer has.
         while required_revision.is_none_or(|revision| revision > self.get_catalog().revision)
-            || !self.node.lacks_majority(Shard::Main.get_cell().id()).await?
+            || !self.swarm.node.lacks_majority(Shard::Main.get_cell().id()).await?
         {
-            required_revision = self.node.get_required_catalog_version();
+            required_revision = self.swarm.node.get_required_catalog_version();
             sleep(POLL_INTERVAL).await;
         }
         Ok(())

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::snapshot::{CatalogEntries, REVISION_KEY};
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{CatalogStore, Deadline, PeerService, ServiceId};
 
 /// A member that does not confirm within this time learns the change from gossip.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -46,7 +46,7 @@ impl PeerService for CatalogChange {
     type Reply = ();
 }
 
-impl Control {
+impl CatalogStore {
     /// Applies `edit` atomically to the main shard. `edit` runs again after a concurrent change.
     ///
     /// An edit that changes nothing is announced too, so that the retry of an update whose outcome
@@ -143,11 +143,11 @@ impl Control {
         deadline: Deadline,
         edit: impl Fn(&mut CatalogEntries) -> Result<T, CellError>,
     ) -> Result<(T, ShardChange), CellError> {
-        let lock = self.catalog.commit_locks[shard].lock();
+        let lock = self.commit_locks[shard].lock();
         let _guard = deadline.run("waiting for another catalog update", lock).await?;
         loop {
             let known_revision = match shard {
-                Shard::Main => *self.node.watch_catalog_version().borrow(),
+                Shard::Main => *self.swarm.node.watch_catalog_version().borrow(),
                 Shard::Tokens(_) => self.get_catalog().get_listed_revision(shard),
             };
             let mut catalog = self.get_catalog();
@@ -155,7 +155,7 @@ impl Control {
             // Only `recover` can leave the cell behind a copy. This write then restores the loss.
             let is_behind = stored.get_revision() < known_revision;
             if is_behind {
-                let mut members = Vec::clone(&self.get_members());
+                let mut members = Vec::clone(&self.swarm.get_members());
                 members.retain(Member::is_alive);
                 self.adopt_newest_shards(&members, deadline).await?;
                 catalog = self.get_catalog();
@@ -194,10 +194,11 @@ impl Control {
             let timeout =
                 if member.is_alive() { ANNOUNCEMENT_TIMEOUT } else { DOWN_MEMBER_TIMEOUT };
             let replica = member.profile.replica;
-            let call = self.call_service(replica, change, Priority::Live, Deadline::after(timeout));
+            let call =
+                self.swarm.call_service(replica, change, Priority::Live, Deadline::after(timeout));
             call.await.is_err().then(|| member.profile.name.clone())
         };
-        let members = self.get_members();
+        let members = self.swarm.get_members();
         let recipients = members.iter().filter(|member| member.mode != Mode::Removed);
         let replies = join_all(recipients.map(announce_to));
         let replies = deadline.run("announcing a committed catalog change", replies).await?;

@@ -12,7 +12,7 @@
 use cellswarm_api::{DeploymentInfo, MethodInfo};
 use cellswarm_types::{CanarySelector, CellError, DeploymentNumber, ErrorCode};
 
-use crate::type_removal::get_removed_deployment;
+use crate::deployments::removal::get_removed_deployment;
 use crate::{CatalogEntries, create_unknown_type_error};
 
 pub(crate) const DEPLOYMENT_PREFIX: &str = "deployment/";

@@ -5,8 +5,10 @@
 //! A deployment is committed only after its module is durable.
 
 mod history;
+pub(crate) mod removal;
 mod status;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -23,7 +25,7 @@ use tokio::sync::Mutex;
 
 use crate::catalog::Shard;
 use crate::modules::StorageReceipt;
-use crate::{CatalogEntries, Control, Deadline, ModuleId};
+use crate::{CatalogEntries, CatalogStore, CellDirectory, Deadline, ModuleId, ModuleStore, Swarm};
 
 /// Validation compiles the module. One at a time bounds its memory.
 static VALIDATION_LOCK: Mutex<()> = Mutex::const_new(());
@@ -90,7 +92,33 @@ fn create_rollback(earlier: &DeploymentInfo) -> DeploymentInfo {
     }
 }
 
-impl Control {
+/// Changes and reports the deployments of cell types.
+pub struct DeploymentService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+    modules: Arc<ModuleStore>,
+    directory: Arc<CellDirectory>,
+}
+
+impl DeploymentService {
+    pub(crate) fn new(
+        swarm: &Swarm,
+        catalog: &Arc<CatalogStore>,
+        modules: &Arc<ModuleStore>,
+        directory: &Arc<CellDirectory>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            catalog: catalog.clone(),
+            modules: modules.clone(),
+            directory: directory.clone(),
+        })
+    }
+
+    pub(crate) fn start_deployment_services(self: &Arc<Self>) {
+        self.swarm.register_service(self, Self::handle_run_count_query);
+    }
+
     /// Makes `module` the code of `type_name`, or with `canary` only of some of its cells. Unless
     /// `is_forced`, it must pass [`check_replacement`].
     pub async fn deploy_module(
@@ -134,7 +162,7 @@ impl Control {
         added_bytes: usize,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        let used_bytes = self.refresh_catalog(deadline).await?.entries.count_bytes();
+        let used_bytes = self.catalog.refresh_catalog(deadline).await?.entries.count_bytes();
         let max_bytes = Shard::Main.get_max_bytes();
         if used_bytes.saturating_add(added_bytes) <= max_bytes {
             return Ok(());
@@ -172,8 +200,9 @@ impl Control {
                  \"{type_name}\"; see `cellswarm deployment list --type {type_name}`"
                 ))
             })?;
-        let module =
-            deadline.run("fetching the earlier module", self.load_module(earlier)).await??;
+        let module = deadline
+            .run("fetching the earlier module", self.modules.load_module(earlier))
+            .await??;
         let candidate =
             DeploymentInfo { deployed_at: self.format_time(), ..create_rollback(earlier) };
         let edit =
@@ -241,11 +270,11 @@ impl Control {
         edit: &HistoryEdit<'_>,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
-        self.distribute_module(module.clone(), deadline.get_remaining_time() / 2).await;
+        self.modules.distribute_module(module.clone(), deadline.get_remaining_time() / 2).await;
         loop {
             let receipt = match receipt.take() {
                 Some(receipt) => receipt,
-                None => self.store_deployed_module(module.clone(), deadline).await?,
+                None => self.modules.store_deployed_module(module.clone(), deadline).await?,
             };
             let is_collected = AtomicBool::new(false);
             let checked_edit = |entries: &mut CatalogEntries| {
@@ -267,7 +296,7 @@ impl Control {
         edit: &HistoryEdit<'_>,
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
-        let deployed = self.update_catalog(deadline, edit).await?.value;
+        let deployed = self.catalog.update_catalog(deadline, edit).await?.value;
         tracing::info!(
             type_name = deployed.type_name,
             deployment = deployed.deployment,
@@ -283,11 +312,11 @@ impl Control {
         type_name: &str,
         deadline: Deadline,
     ) -> Result<History, CellError> {
-        Ok(History::read(&self.refresh_catalog(deadline).await?.entries, type_name))
+        Ok(History::read(&self.catalog.refresh_catalog(deadline).await?.entries, type_name))
     }
 
     pub(crate) fn format_time(&self) -> Option<String> {
-        Some(format_unix_time(self.node.read_clock().calendar.unix_ms))
+        Some(format_unix_time(self.swarm.node.read_clock().calendar.unix_ms))
     }
 }
 

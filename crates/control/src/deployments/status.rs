@@ -7,7 +7,7 @@ use cellswarm_engine::RunCounts;
 use cellswarm_types::{CellError, DeploymentNumber, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, DeploymentService, PeerService, ServiceId};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RunCountQuery {
@@ -21,13 +21,13 @@ impl PeerService for RunCountQuery {
     type Reply = Vec<RunCounts>;
 }
 
-impl Control {
+impl DeploymentService {
     pub async fn read_type_status(
         &self,
         type_name: &str,
         deadline: Deadline,
     ) -> Result<TypeStatus, CellError> {
-        let catalog = self.refresh_catalog(deadline).await?;
+        let catalog = self.catalog.refresh_catalog(deadline).await?;
         catalog.get_current_deployment(type_name)?;
         let create_status = |info: &DeploymentInfo| DeploymentStatus {
             info: info.clone(),
@@ -40,14 +40,18 @@ impl Control {
             type_name: type_name.to_owned(),
             deployments: deployments.iter().map(|status| status.info.deployment).collect(),
         };
-        let replies = deadline.run("counting the runs", self.query_live_members(&query)).await?;
+        let replies =
+            deadline.run("counting the runs", self.swarm.query_live_members(&query)).await?;
         for reply in replies.values() {
             for (status, counts) in deployments.iter_mut().zip(reply) {
                 status.run_count += counts.run_count;
                 status.failure_count += counts.failure_count;
             }
         }
-        Ok(TypeStatus { deployments, is_complete: self.find_missing_member(&replies).is_none() })
+        Ok(TypeStatus {
+            deployments,
+            is_complete: self.swarm.find_missing_member(&replies).is_none(),
+        })
     }
 
     pub(crate) async fn handle_run_count_query(
@@ -55,7 +59,7 @@ impl Control {
         _caller: ReplicaId,
         RunCountQuery { type_name, deployments }: RunCountQuery,
     ) -> Result<Vec<RunCounts>, CellError> {
-        let registry = self.node.get_type_registry();
+        let registry = self.swarm.node.get_type_registry();
         Ok(deployments.iter().map(|&number| registry.get_run_counts(&type_name, number)).collect())
     }
 }

@@ -29,9 +29,9 @@ use tokio::time::{sleep, timeout};
 
 use super::ModuleId;
 use super::fetch::CHUNK_KEY;
+use crate::deployments::removal::PENDING_REMOVAL_PREFIX;
 use crate::deployments::{DEPLOYMENT_PREFIX, History};
-use crate::type_removal::PENDING_REMOVAL_PREFIX;
-use crate::{CatalogEntries, Control, Deadline};
+use crate::{CatalogEntries, Deadline, ModuleStore};
 
 const COUNT_KEY: &str = "module-collections";
 pub(super) const STAMP_KEY: &str = "stamp";
@@ -97,9 +97,9 @@ fn list_deletable_chunks<'a, T>(
     unused
 }
 
-impl Control {
+impl ModuleStore {
     pub(super) fn create_stamp(&self) -> Bytes {
-        let stamp: Stamp = (self.node.read_clock().swarm_time, rand::random());
+        let stamp: Stamp = (self.swarm.node.read_clock().swarm_time, rand::random());
         codec::encode(&stamp).into()
     }
 
@@ -109,14 +109,15 @@ impl Control {
         module: Bytes,
         deadline: Deadline,
     ) -> Result<StorageReceipt, CellError> {
-        let collection_count = self.refresh_catalog(deadline).await?.entries.get_collection_count();
+        let collection_count =
+            self.catalog.refresh_catalog(deadline).await?.entries.get_collection_count();
         let module_hash = self.store_module(module, deadline).await?.format_hash();
         Ok(StorageReceipt { module_hash, collection_count: Some(collection_count) })
     }
 
     /// Runs after each change of the catalog that releases a module, and once an hour.
     pub(super) async fn collect_unused_modules(self: Arc<Self>) {
-        let mut catalogs = self.watch_catalog();
+        let mut catalogs = self.catalog.watch_catalog();
         let (mut hashes, mut interval) = (BTreeSet::new(), RETRY_INTERVAL);
         loop {
             let wait_for_release = async {
@@ -140,7 +141,7 @@ impl Control {
 
     /// Also keeps the module that `deployment rollback` restores, which then needs no module cell.
     pub(super) async fn remove_unused_files(&self) {
-        let catalog = self.get_catalog();
+        let catalog = self.catalog.get_catalog();
         let mut retained =
             Vec::from_iter(catalog.list_active_deployments().map(ModuleId::from_deployment));
         for type_name in catalog.types.keys() {
@@ -149,15 +150,15 @@ impl Control {
             retained.extend(previous.map(ModuleId::from_deployment));
         }
         retained.extend(self.list_pending_modules(&retained));
-        if let Err(error) = self.modules.files.remove_modules_except(retained).await {
+        if let Err(error) = self.files.remove_modules_except(retained).await {
             tracing::debug!(%error, "cannot remove unused modules");
         }
     }
 
     /// Returns the time until the next collection.
     async fn delete_unused_chunks(&self) -> Result<Duration, CellError> {
-        let hashes = self.get_catalog().entries.list_module_hashes();
-        let candidates = self.node.filter_replicas(move |replica| {
+        let hashes = self.catalog.get_catalog().entries.list_module_hashes();
+        let candidates = self.swarm.node.filter_replicas(move |replica| {
             let name = &replica.header.name;
             let is_unused = name.type_name() == MODULE_TYPE
                 && !replica.header.status.is_deleted()
@@ -180,13 +181,14 @@ impl Control {
         }
         let condemn = |entries: &mut CatalogEntries| Ok(list_deletable_chunks(entries, &chunks));
         for (chunk, stamp) in
-            self.update_catalog(Deadline::after(STEP_TIMEOUT), condemn).await?.value
+            self.catalog.update_catalog(Deadline::after(STEP_TIMEOUT), condemn).await?.value
         {
             let deletion = Operation::Transact {
                 conditions: vec![(STAMP_KEY.into(), stamp.clone())],
                 writes: vec![(CHUNK_KEY.into(), None), (STAMP_KEY.into(), None)],
             };
             match self
+                .swarm
                 .submit_operation(chunk.clone(), deletion, Deadline::after(STEP_TIMEOUT))
                 .await
             {
@@ -201,19 +203,21 @@ impl Control {
     /// Returns `None` for a deleted chunk, and `Some(None)` for one of release 0.5.0 or earlier.
     async fn read_stamp(&self, chunk: &CellName) -> Result<Option<Option<Bytes>>, CellError> {
         let deadline = Deadline::after(STEP_TIMEOUT);
-        let inspection = self.submit_operation(chunk.clone(), Operation::Inspect, deadline).await?;
+        let inspection =
+            self.swarm.submit_operation(chunk.clone(), Operation::Inspect, deadline).await?;
         if inspection.decode_body::<CellDescription>()?.is_deleted {
             return Ok(None);
         }
         let scan = Operation::Scan { prefix: STAMP_KEY.into(), after: None, max_bytes: 0 };
         let mut page: StatePage =
-            self.submit_operation(chunk.clone(), scan, deadline).await?.decode_body()?;
+            self.swarm.submit_operation(chunk.clone(), scan, deadline).await?.decode_body()?;
         Ok(Some(page.entries.pop().map(|(_, stamp)| stamp)))
     }
 
     fn is_recent_stamp(&self, stamp: Option<&[u8]>) -> bool {
         stamp.and_then(|bytes| codec::decode::<Stamp>(bytes).ok()).is_some_and(|(time, _)| {
-            self.node.read_clock().swarm_time.abs_diff(time) < MIN_CHUNK_AGE.as_millis() as u64
+            self.swarm.node.read_clock().swarm_time.abs_diff(time)
+                < MIN_CHUNK_AGE.as_millis() as u64
         })
     }
 }

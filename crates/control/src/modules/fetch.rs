@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::collection::STAMP_KEY;
 use super::{CHUNK_BYTES, ModuleId};
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, ModuleStore, PeerService, ServiceId};
 
 pub(super) const PEER_CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
 const CELL_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,7 +56,7 @@ pub(super) enum Source {
     SystemCells,
 }
 
-impl Control {
+impl ModuleStore {
     /// Returns when `module` is durable in its system cells.
     pub(crate) async fn store_module(
         &self,
@@ -70,7 +70,8 @@ impl Control {
                 (STAMP_KEY.into(), Some(self.create_stamp())),
             ];
             let transaction = Operation::Transact { conditions: Vec::new(), writes };
-            self.submit_operation(ChunkId { module: id, index }.get_cell(), transaction, deadline)
+            self.swarm
+                .submit_operation(ChunkId { module: id, index }.get_cell(), transaction, deadline)
                 .await?;
         }
         Ok(id)
@@ -88,10 +89,11 @@ impl Control {
     fn find_module_holders(&self, id: ModuleId) -> impl Stream<Item = Source> {
         let query_peer = move |peer| async move {
             let deadline = Deadline::after(PEER_QUERY_TIMEOUT);
-            let reply = self.call_service(peer, &QueryModule(id), Priority::Live, deadline).await;
+            let reply =
+                self.swarm.call_service(peer, &QueryModule(id), Priority::Live, deadline).await;
             reply.unwrap_or(false).then_some(Source::Peer(peer, Priority::Live))
         };
-        let queries = self.sample_live_peers(QUERIED_PEER_COUNT).into_iter().map(query_peer);
+        let queries = self.swarm.sample_live_peers(QUERIED_PEER_COUNT).into_iter().map(query_peer);
         FuturesUnordered::from_iter(queries).filter_map(std::future::ready)
     }
 
@@ -101,11 +103,11 @@ impl Control {
         id: ModuleId,
         mut sources: BoxStream<'_, Source>,
     ) -> Result<Bytes, CellError> {
-        let files = &self.modules.files;
+        let files = &self.files;
         if let Some(module) = files.read_module(id).await {
             return Ok(module);
         }
-        let _guard = self.modules.fetch_lock.lock().await;
+        let _guard = self.fetch_lock.lock().await;
         if let Some(module) = files.read_module(id).await {
             return Ok(module);
         }
@@ -136,6 +138,7 @@ impl Control {
     async fn fetch_chunk(&self, chunk: ChunkId, source: Source) -> Result<Bytes, CellError> {
         if let Source::Peer(peer, priority) = source {
             return self
+                .swarm
                 .call_service(peer, &chunk, priority, Deadline::after(PEER_CHUNK_TIMEOUT))
                 .await;
         }
@@ -146,7 +149,7 @@ impl Control {
         };
         let deadline = Deadline::after(CELL_CHUNK_TIMEOUT);
         let mut page: StatePage =
-            self.submit_operation(chunk.get_cell(), scan, deadline).await?.decode_body()?;
+            self.swarm.submit_operation(chunk.get_cell(), scan, deadline).await?.decode_body()?;
         Ok(page.entries.pop().unwrap_or_default().1)
     }
 
@@ -155,7 +158,7 @@ impl Control {
         _caller: ReplicaId,
         QueryModule(id): QueryModule,
     ) -> Result<bool, CellError> {
-        Ok(self.modules.files.read_module(id).await.is_some())
+        Ok(self.files.read_module(id).await.is_some())
     }
 
     pub(super) async fn handle_chunk_fetch(
@@ -163,7 +166,7 @@ impl Control {
         _caller: ReplicaId,
         chunk: ChunkId,
     ) -> Result<Bytes, CellError> {
-        let module = self.modules.files.read_module(chunk.module).await.unwrap_or_default();
+        let module = self.files.read_module(chunk.module).await.unwrap_or_default();
         let contents = module.chunks(CHUNK_BYTES as usize).nth(chunk.index as usize);
         contents
             .map(Bytes::copy_from_slice)

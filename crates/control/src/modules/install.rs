@@ -3,34 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellswarm_api::DeploymentInfo;
-use cellswarm_engine::Rollout;
 use cellswarm_types::{CellError, DeploymentNumber};
 
-use crate::type_removal::get_removed_deployment;
-use crate::{Catalog, Control, Deadline};
+use crate::deployments::removal::get_removed_deployment;
+use crate::{Catalog, Deadline, ModuleStore};
 
 const CATALOG_READ_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// More than the catalog can hold. The engine repeats a request that is dropped at this limit.
 const MAX_PENDING_TYPES: usize = 4096;
 
-impl Control {
-    /// Tells the engine which deployment each cell runs. An outdated `catalog` has no effect.
-    pub(crate) fn report_rollouts(&self, catalog: &Catalog) {
-        let create_rollout = |stable: &DeploymentInfo| Rollout {
-            stable: stable.deployment,
-            equivalent_deployments: stable.equivalent_deployments.clone(),
-            canary: (catalog.canaries.get(&stable.type_name))
-                .and_then(|info| Some((info.deployment, info.canary.clone()?))),
-        };
-        let rollouts =
-            catalog.types.iter().map(|(name, info)| (name.clone(), create_rollout(info)));
-        self.node.get_type_registry().set_catalog(catalog.revision, rollouts);
-    }
-
+impl ModuleStore {
     pub(super) async fn follow_deployments(self: Arc<Self>) {
-        let mut catalogs = self.watch_catalog();
+        let mut catalogs = self.catalog.watch_catalog();
         catalogs.mark_changed();
         let mut previous = Arc::<Catalog>::default();
         while catalogs.changed().await.is_ok() {
@@ -55,20 +40,19 @@ impl Control {
         min_deployment: DeploymentNumber,
         is_urgent: bool,
     ) {
-        let mut pending_types = self.modules.pending_types.lock();
+        let mut pending_types = self.pending_types.lock();
         if pending_types.len() >= MAX_PENDING_TYPES
             || !pending_types.insert((type_name.to_owned(), is_urgent))
         {
             return;
         }
-        let (control, type_name) = (self.clone(), type_name.to_owned());
+        let (store, type_name) = (self.clone(), type_name.to_owned());
         tokio::spawn(async move {
-            while let Err(error) = control.install_type(&type_name, min_deployment, is_urgent).await
-            {
+            while let Err(error) = store.install_type(&type_name, min_deployment, is_urgent).await {
                 tracing::warn!(type_name, %error, "cannot load the code of a type; retrying");
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            control.modules.pending_types.lock().remove(&(type_name, is_urgent));
+            store.pending_types.lock().remove(&(type_name, is_urgent));
         });
     }
 
@@ -78,18 +62,18 @@ impl Control {
         min_deployment: DeploymentNumber,
         is_urgent: bool,
     ) -> Result<(), CellError> {
-        let _guard = if is_urgent { None } else { Some(self.modules.background_lock.lock().await) };
-        let registry = self.node.get_type_registry();
+        let _guard = if is_urgent { None } else { Some(self.background_lock.lock().await) };
+        let registry = self.swarm.node.get_type_registry();
         let list_current =
             |catalog: &Catalog| Vec::from_iter(catalog.list_type_deployments(type_name).cloned());
-        let current = list_current(&self.get_catalog());
+        let current = list_current(&self.catalog.get_catalog());
         if current.last().is_none_or(|latest| latest.deployment < min_deployment) {
-            self.refresh_catalog(Deadline::after(CATALOG_READ_TIMEOUT)).await?;
+            self.catalog.refresh_catalog(Deadline::after(CATALOG_READ_TIMEOUT)).await?;
         }
         loop {
-            let catalog = self.get_catalog();
+            let catalog = self.catalog.get_catalog();
             // The task that has adopted this catalog may not have reported it yet.
-            self.report_rollouts(&catalog);
+            self.catalog.report_rollouts(&catalog);
             let (current, mut result) = (list_current(&catalog), Ok(()));
             if current.is_empty() {
                 break;
@@ -105,11 +89,12 @@ impl Control {
                             }));
                 }
             }
-            if list_current(&self.get_catalog()) == current {
+            if list_current(&self.catalog.get_catalog()) == current {
                 return result;
             }
         }
-        let removed_deployment = get_removed_deployment(&self.get_catalog().entries, type_name);
+        let removed_deployment =
+            get_removed_deployment(&self.catalog.get_catalog().entries, type_name);
         registry.mark_unknown(type_name, removed_deployment);
         Ok(())
     }

@@ -17,13 +17,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use cellswarm_api::DeploymentInfo;
-use cellswarm_node::NodeHandle;
 pub(crate) use collection::StorageReceipt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::Control;
 use crate::digest::{Digest, compute_digest};
+use crate::{CatalogStore, Swarm};
 
 /// A module is stored and transferred in chunks of this size. Changing it orphans stored modules.
 const CHUNK_BYTES: u64 = 128 << 10;
@@ -50,7 +49,10 @@ impl ModuleId {
     }
 }
 
-pub(crate) struct ModuleStore {
+/// Stores, fetches and installs modules.
+pub struct ModuleStore {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
     files: files::ModuleFiles,
     /// Locked during a transfer, which bounds memory and coalesces fetches of one module.
     fetch_lock: tokio::sync::Mutex<()>,
@@ -63,26 +65,28 @@ pub(crate) struct ModuleStore {
 }
 
 impl ModuleStore {
-    pub fn new(node: NodeHandle) -> Self {
-        Self {
-            files: files::ModuleFiles::new(node),
+    pub(crate) fn new(swarm: &Swarm, catalog: &Arc<CatalogStore>) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            catalog: catalog.clone(),
+            files: files::ModuleFiles::new(swarm.node.clone()),
             fetch_lock: tokio::sync::Mutex::default(),
             background_lock: tokio::sync::Mutex::default(),
             pending_types: Mutex::default(),
             prefetched: Mutex::default(),
-        }
+        })
     }
-}
 
-impl Control {
     pub(crate) fn start_module_services(self: &Arc<Self>) {
-        self.register_service(Self::handle_module_query);
-        self.register_service(Self::handle_chunk_fetch);
-        self.register_service(Self::handle_module_prefetch);
-        let control = self.clone();
-        self.node.get_type_registry().set_missing_handler(move |type_name, min_deployment| {
-            control.schedule_installation(type_name, min_deployment, true);
-        });
+        self.swarm.register_service(self, Self::handle_module_query);
+        self.swarm.register_service(self, Self::handle_chunk_fetch);
+        self.swarm.register_service(self, Self::handle_module_prefetch);
+        let store = self.clone();
+        self.swarm.node.get_type_registry().set_missing_handler(
+            move |type_name, min_deployment| {
+                store.schedule_installation(type_name, min_deployment, true);
+            },
+        );
         tokio::spawn(self.clone().follow_deployments());
         tokio::spawn(self.clone().collect_unused_modules());
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fetch::{PEER_CHUNK_TIMEOUT, Source};
 use super::{CHUNK_BYTES, ModuleId};
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, ModuleStore, PeerService, ServiceId};
 
 const MAX_PREFETCHED_MODULES: usize = 16;
 /// A deployment that has not committed by then has failed.
@@ -31,14 +31,14 @@ impl PeerService for PrefetchModule {
     type Reply = ();
 }
 
-impl Control {
+impl ModuleStore {
     /// Returns when every live member has stored `module` or has failed to, or after `timeout`.
     pub(crate) async fn distribute_module(&self, module: Bytes, timeout: Duration) {
         let id = ModuleId::compute(&module);
         self.retain_prefetched_module(id);
         let distribution = async {
-            if self.modules.files.read_module(id).await.is_none() {
-                self.modules.files.write_module(id, module).await;
+            if self.files.read_module(id).await.is_none() {
+                self.files.write_module(id, module).await;
             }
             self.schedule_transfers(id).await;
         };
@@ -47,8 +47,8 @@ impl Control {
 
     async fn schedule_transfers(&self, module: ModuleId) {
         let transfer_timeout = PEER_CHUNK_TIMEOUT * module.byte_count.div_ceil(CHUNK_BYTES) as u32;
-        let mut destinations = self.sample_live_peers(usize::MAX);
-        let mut idle_sources = vec![self.node.get_replica_id()];
+        let mut destinations = self.swarm.sample_live_peers(usize::MAX);
+        let mut idle_sources = vec![self.swarm.node.get_replica_id()];
         let mut transfers = FuturesUnordered::new();
         loop {
             while let Some(source) = idle_sources.pop()
@@ -57,8 +57,10 @@ impl Control {
                 transfers.push(async move {
                     let request = PrefetchModule { module, source };
                     let deadline = Deadline::after(transfer_timeout);
-                    let result =
-                        self.call_service(destination, &request, Priority::Live, deadline).await;
+                    let result = self
+                        .swarm
+                        .call_service(destination, &request, Priority::Live, deadline)
+                        .await;
                     (source, result.is_ok().then_some(destination))
                 });
             }
@@ -80,14 +82,14 @@ impl Control {
 
     /// Returns the prefetched modules that may still be deployed, apart from the `committed` ones.
     pub(super) fn list_pending_modules(&self, committed: &[ModuleId]) -> Vec<ModuleId> {
-        let mut prefetched = self.modules.prefetched.lock();
+        let mut prefetched = self.prefetched.lock();
         prefetched
             .retain(|(id, time)| !committed.contains(id) && time.elapsed() < MAX_PREFETCH_AGE);
         prefetched.iter().map(|&(id, _)| id).collect()
     }
 
     fn retain_prefetched_module(&self, id: ModuleId) {
-        let mut prefetched = self.modules.prefetched.lock();
+        let mut prefetched = self.prefetched.lock();
         prefetched.push_front((id, Instant::now()));
         prefetched.truncate(MAX_PREFETCHED_MODULES);
     }

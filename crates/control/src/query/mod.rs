@@ -7,12 +7,15 @@
 //! of the query. So a cell that no member reports has a majority among the members that did not
 //! reply, and the page is incomplete if they could be one.
 
+mod cell_errors;
 mod page;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub use cell_errors::describe_error;
 use cellswarm_api::{CellStateQuery, QueryPage};
 use cellswarm_membership::{Member, Mode, normalize_label};
 use cellswarm_protocol::query::{ReadLimits, StateSelector};
@@ -21,12 +24,11 @@ use cellswarm_types::{
 };
 use futures_util::{StreamExt, stream};
 use page::{MAX_PAGE_BYTES, PageBuilder};
-pub(crate) use survey::SurveyState;
 use survey::{CellSelection, Digests, FollowerSurvey, HostedCellQuery, StateSurvey};
 
-use crate::listing::{acquire_listing_slot, create_cursor_error, parse_limit};
+use crate::directory::listing::{acquire_listing_slot, create_cursor_error, parse_limit};
 use crate::peer_service::MAX_CONCURRENT_MEMBER_CALLS;
-use crate::{Control, Credential, Deadline};
+use crate::{Credential, Deadline, Swarm};
 
 const DEFAULT_LIMIT: u32 = 1_000;
 const MAX_LIMIT: u32 = 10_000;
@@ -83,7 +85,17 @@ fn count_possible_replicas<'a>(
     counts.into_iter().map(limit_count).sum()
 }
 
-impl Control {
+/// Asks all hosts for the states or the errors of their cells.
+pub struct QueryService {
+    swarm: Swarm,
+    surveys: survey::SurveyState,
+}
+
+impl QueryService {
+    pub(crate) fn new(swarm: &Swarm) -> Arc<Self> {
+        Arc::new(Self { swarm: swarm.clone(), surveys: survey::SurveyState::default() })
+    }
+
     /// Returns one page of the cells that match `pattern` and `query`, and that `credential` covers.
     pub async fn query_cells(
         &self,
@@ -96,10 +108,10 @@ impl Control {
         let selector = StateSelector::parse(&query.key, field, query.condition.as_deref())?;
         let limit = parse_limit(query.limit, DEFAULT_LIMIT, MAX_LIMIT)?;
         let first_cell = parse_first_cell(query.after.as_deref())?;
-        let quorum_size = self.get_genesis()?.replica_count / 2 + 1;
+        let quorum_size = self.swarm.get_genesis()?.replica_count / 2 + 1;
         let _slot = acquire_listing_slot(deadline).await?;
 
-        let members = self.list_live_replicas();
+        let members = self.swarm.list_live_replicas();
         let host_count = members.len().max(1);
         let share = limit / host_count;
         let survey = StateSurvey {
@@ -117,11 +129,11 @@ impl Control {
         let replied_members = self.survey_followers(coverage, &survey, &mut page, deadline).await;
         self.read_unanswered_cells(&survey.selector, &mut page, deadline).await;
 
-        let members = self.get_members();
+        let members = self.swarm.get_members();
         let missing_members = members.iter().filter(|member| {
             member.mode != Mode::Removed && !replied_members.contains(&member.profile.replica)
         });
-        let domain_limit = self.node.get_max_replicas_per_power_domain().await?;
+        let domain_limit = self.swarm.node.get_max_replicas_per_power_domain().await?;
         Ok(page.finish_page(count_possible_replicas(missing_members, domain_limit) < quorum_size))
     }
 
@@ -145,7 +157,8 @@ impl Control {
             hosted_digests,
             followed_digests,
         };
-        let mut replies = self.survey_members(members, survey, start_interval, create_deadline);
+        let mut replies =
+            self.swarm.survey_members(members, survey, start_interval, create_deadline);
         while let Some((member, reply)) = replies.next().await {
             let report = match reply {
                 Ok(report) => report,
@@ -184,7 +197,8 @@ impl Control {
             let hosted_digests = coverage.hosted_digests.get(&member).cloned().unwrap_or_default();
             let selection = survey.selection.clone();
             let request = FollowerSurvey { selection, last_cell, hosted_digests, max_removal_age };
-            let reply = self.call_live_member(member, &request, Priority::Live, deadline).await;
+            let reply =
+                self.swarm.call_live_member(member, &request, Priority::Live, deadline).await;
             (member, reply, coverage.start_time.elapsed().min(max_removal_age))
         });
         let mut replied_members = BTreeSet::from_iter(coverage.followed_digests.keys().copied());
@@ -210,7 +224,7 @@ impl Control {
             });
             let request = HostedCellQuery { query_id: survey.query_id };
             let mut lists =
-                self.survey_members(new_hosts, &request, Duration::ZERO, move || deadline);
+                self.swarm.survey_members(new_hosts, &request, Duration::ZERO, move || deadline);
             while let Some((host, cells)) = lists.next().await {
                 hosted_cells.insert(host, cells.unwrap_or_default());
             }
@@ -237,7 +251,7 @@ impl Control {
             if deadline.get_remaining_time().is_zero() {
                 return None;
             }
-            let response = match self.submit_operation(name.clone(), scan, deadline).await {
+            let response = match self.swarm.submit_operation(name.clone(), scan, deadline).await {
                 Err(error) if error.code == ErrorCode::UnknownCell => return Some((name, None)),
                 result => result.ok()?,
             };

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::credential::CellLimits;
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, PeerService, QueryService, ServiceId};
 
 /// A page ends where one member has examined this many of its cells.
 const MAX_HOSTED_CELLS: usize = 4096;
@@ -133,16 +133,17 @@ impl PeerService for HostedCellQuery {
     type Reply = Vec<CellId>;
 }
 
-impl Control {
+impl QueryService {
     pub(crate) fn start_query_services(self: &Arc<Self>) {
-        self.register_service(Self::handle_state_survey);
-        self.register_service(Self::handle_follower_survey);
-        self.register_service(|control, host, ClaimBatch(claims)| async move {
-            control.node.list_refused_claims(host, &claims).await
+        self.swarm.register_service(self, Self::handle_state_survey);
+        self.swarm.register_service(self, Self::handle_follower_survey);
+        self.swarm.register_service(self, Self::handle_failure_query);
+        self.swarm.register_service(self, |service, host, ClaimBatch(claims)| async move {
+            service.swarm.node.list_refused_claims(host, &claims).await
         });
-        self.register_service(|control, _, HostedCellQuery { query_id }| async move {
+        self.swarm.register_service(self, |service, _, HostedCellQuery { query_id }| async move {
             // Without the list, the caller reads each of the cells.
-            let lists = control.surveys.hosted_cells.lock();
+            let lists = service.surveys.hosted_cells.lock();
             let mut lists = lists.iter().filter(|(id, _)| *id == query_id);
             // After a repeated survey, it is unknown which reply the caller has.
             Ok(match (lists.next(), lists.next()) {
@@ -159,13 +160,13 @@ impl Control {
         max_removal_age: Duration,
         mut visit: impl FnMut(ScannedReplica),
     ) -> Result<RecentRemovals, CellError> {
-        let scan = self.node.scan_replicas(selection.first_cell, |replica| {
+        let scan = self.swarm.node.scan_replicas(selection.first_cell, |replica| {
             if selection.contains_cell(&replica.name) {
                 visit(replica);
             }
         });
         scan.await?;
-        let mut removals = self.node.list_removals(max_removal_age).await?;
+        let mut removals = self.swarm.node.list_removals(max_removal_age).await?;
         removals.replicas.retain(|replica| {
             replica.name.id() >= selection.first_cell && selection.contains_cell(&replica.name)
         });
@@ -205,7 +206,7 @@ impl Control {
         let mut hosted_cells = Vec::from_iter(cells.iter().map(CellName::id));
         let read_timeout = read_deadline.get_remaining_time();
         let ReadResult { readings, unread_cells, last_cell } =
-            self.node.read_hosted_cells(selector, cells, limits, read_timeout).await?;
+            self.swarm.node.read_hosted_cells(selector, cells, limits, read_timeout).await?;
         (report.last_cell, report.unconfirmed_cells) =
             (last_cell.or(report.last_cell), unread_cells);
         for reading in self.confirm_readings(readings, deadline).await? {
@@ -231,7 +232,12 @@ impl Control {
     ) -> Result<Vec<Reading>, CellError> {
         let mut confirmation = Confirmation { readings };
         let send_claims = async |(peer, claims)| {
-            (peer, self.call_live_member(peer, &ClaimBatch(claims), Priority::Live, deadline).await)
+            (
+                peer,
+                self.swarm
+                    .call_live_member(peer, &ClaimBatch(claims), Priority::Live, deadline)
+                    .await,
+            )
         };
         let mut replies =
             FuturesUnordered::from_iter(confirmation.list_claims().into_iter().map(send_claims));
@@ -243,7 +249,7 @@ impl Control {
             }
         }
         let timeout = deadline.get_remaining_time();
-        Ok(self.node.wait_for_commits(confirmation, timeout).await?.readings)
+        Ok(self.swarm.node.wait_for_commits(confirmation, timeout).await?.readings)
     }
 
     async fn handle_follower_survey(

@@ -19,28 +19,28 @@ use super::participant::{
 use super::survey::Survey;
 use crate::catalog::Shard;
 use crate::members::{RemoveReplicas, create_unknown_member_error};
-use crate::{Control, Deadline};
+use crate::{Deadline, RecoveryService};
 
 const MAX_CONCURRENT_INSTALLATIONS: usize = 16;
 /// A page ends after the shard with which it reaches this many cells.
 const PAGE_CELL_COUNT: usize = 10_000;
 
 struct Coordinator<'a> {
-    control: &'a Control,
+    service: &'a RecoveryService,
     destroyed: Vec<ReplicaId>,
     survivors: Vec<Member>,
     survivor_ids: BTreeSet<ReplicaId>,
     deadline: Deadline,
 }
 
-impl Control {
+impl RecoveryService {
     /// Processes shards from `request.start` until half of the time has passed.
     pub async fn recover_cells(
         &self,
         request: &RecoveryRequest,
         deadline: Deadline,
     ) -> Result<RecoveryPage, CellError> {
-        let directory_count = self.get_genesis()?.directory_count;
+        let directory_count = self.swarm.get_genesis()?.directory_count;
         let mut page = RecoveryPage {
             cells: Vec::new(),
             next: request.start.min(directory_count),
@@ -101,10 +101,14 @@ impl Control {
         survivors: &[Member],
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        self.adopt_newest_shards(survivors, deadline).await?;
-        self.update_shards(&Vec::from_iter(Shard::list_all()), deadline, |_, _| Ok(())).await?;
-        for deployment in self.get_catalog().list_active_deployments() {
-            self.store_module(self.load_module(deployment).await?, deadline).await?;
+        self.catalog.adopt_newest_shards(survivors, deadline).await?;
+        self.catalog
+            .update_shards(&Vec::from_iter(Shard::list_all()), deadline, |_, _| Ok(()))
+            .await?;
+        for deployment in self.catalog.get_catalog().list_active_deployments() {
+            self.modules
+                .store_module(self.modules.load_module(deployment).await?, deadline)
+                .await?;
         }
         Ok(())
     }
@@ -112,11 +116,11 @@ impl Control {
 
 impl<'a> Coordinator<'a> {
     fn new(
-        control: &'a Control,
+        service: &'a RecoveryService,
         destroyed_names: &[String],
         deadline: Deadline,
     ) -> Result<Self, CellError> {
-        let members = control.get_members();
+        let members = service.swarm.get_members();
         let find_destroyed = |name: &String| match members
             .iter()
             .find(|member| member.profile.name == *name)
@@ -130,7 +134,7 @@ impl<'a> Coordinator<'a> {
         };
         let destroyed =
             destroyed_names.iter().map(find_destroyed).collect::<Result<Vec<_>, _>>()?;
-        let survivors = control.list_survivors(&destroyed);
+        let survivors = service.list_survivors(&destroyed);
         let down_members = survivors.iter().filter(|member| !member.is_alive());
         let down_names: Vec<_> = down_members.map(|member| member.profile.name.as_str()).collect();
         if !down_names.is_empty() {
@@ -141,7 +145,7 @@ impl<'a> Coordinator<'a> {
             )));
         }
         let survivor_ids = survivors.iter().map(|member| member.profile.replica).collect();
-        Ok(Self { control, destroyed, survivors, survivor_ids, deadline })
+        Ok(Self { service, destroyed, survivors, survivor_ids, deadline })
     }
 
     async fn survey_shard(&self, directory_index: u32) -> Result<Survey, CellError> {
@@ -150,7 +154,7 @@ impl<'a> Coordinator<'a> {
             SurveyShard { directory_index, destroyed: self.destroyed.clone(), survivor_digest };
         let mut survey = Survey::new();
         for (_, copies) in
-            self.control.call_members(&self.survivors, &request, self.deadline).await?
+            self.service.swarm.call_members(&self.survivors, &request, self.deadline).await?
         {
             for (location, stored) in copies {
                 survey.entry(location.cell).or_default().add_stored_cell(location, stored);
@@ -161,7 +165,7 @@ impl<'a> Coordinator<'a> {
         directory.name = Some(directory_name);
         // Only the directory knows the cells of which no record remains.
         if let Some(&(location, _)) = directory.find_latest_copy() {
-            let value = self.control.fetch_copy(location, self.deadline).await?;
+            let value = self.service.fetch_copy(location, self.deadline).await?;
             for (name, config) in list_directory_entries(&value) {
                 let cell = survey.entry(name.id()).or_default();
                 cell.name.get_or_insert(name);
@@ -201,29 +205,32 @@ impl<'a> Coordinator<'a> {
         if self.destroyed.is_empty() {
             return Ok(());
         }
-        self.control.list_remaining_members(&self.destroyed)?;
+        self.service.swarm.list_remaining_members(&self.destroyed)?;
         let request = RemoveReplicas(self.destroyed.clone());
-        self.control.call_members(&self.survivors, &request, self.deadline).await.map(drop)
+        self.service.swarm.call_members(&self.survivors, &request, self.deadline).await.map(drop)
     }
 
     async fn start_run(&self) -> Result<(Run, (Placement, RulePlacement)), CellError> {
-        let members = self.control.list_remaining_members(&self.destroyed)?;
-        let mut zone_members = self.control.list_zone_members();
+        let members = self.service.swarm.list_remaining_members(&self.destroyed)?;
+        let mut zone_members = self.service.placement.list_zone_members();
         for other in &mut zone_members {
             if !members.contains(&other.member) {
                 other.availability = Availability::Leaving;
             }
         }
-        let replica_count = self.control.get_genesis()?.replica_count;
+        let replica_count = self.service.swarm.get_genesis()?.replica_count;
         let placement = (
             Placement::new(&members, replica_count),
             RulePlacement::new(&zone_members, replica_count),
         );
-        let generations =
-            self.control.call_members(&self.survivors, &QueryGeneration, self.deadline).await?;
+        let generations = self
+            .service
+            .swarm
+            .call_members(&self.survivors, &QueryGeneration, self.deadline)
+            .await?;
         let highest_generation = generations.into_iter().map(|(_, generation)| generation).max();
         let run = Run { generation: highest_generation.unwrap_or(0) + 1, nonce: rand::random() };
-        self.control.call_members(&self.survivors, &run, self.deadline).await?;
+        self.service.swarm.call_members(&self.survivors, &run, self.deadline).await?;
         Ok((run, placement))
     }
 
@@ -240,7 +247,7 @@ impl<'a> Coordinator<'a> {
         }
         let lost_replicas = voters.difference(&self.survivor_ids).copied().collect();
         let request = FreezeCells { run, cells, lost_replicas };
-        self.control.call_members(&self.survivors, &request, self.deadline).await.map(drop)
+        self.service.swarm.call_members(&self.survivors, &request, self.deadline).await.map(drop)
     }
 
     async fn install_cells(
@@ -250,7 +257,7 @@ impl<'a> Coordinator<'a> {
         survey: &Survey,
         names: &[CellName],
     ) -> Result<(), CellError> {
-        let rules = self.control.get_catalog().placement_rules.clone();
+        let rules = self.service.catalog.get_catalog().placement_rules.clone();
         let build_request = |name: &CellName| {
             let listed_cells = survey.values().take_while(|_| name.is_directory());
             let listed_cells = listed_cells.filter(|cell| !cell.is_in_directory);
@@ -273,7 +280,8 @@ impl<'a> Coordinator<'a> {
         };
         let requests: Vec<_> = names.iter().map(build_request).collect();
         let install_cell = |request: InstallCell| async move {
-            self.control
+            self.service
+                .swarm
                 .call_service(request.config.members[0], &request, Priority::Live, self.deadline)
                 .await
         };

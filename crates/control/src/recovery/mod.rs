@@ -17,23 +17,43 @@ mod survey;
 
 use std::sync::Arc;
 
-use crate::Control;
+use crate::{CatalogStore, ModuleStore, PlacementService, Swarm};
 
-#[derive(Default)]
-pub(crate) struct RecoveryState {
+/// Coordinates recoveries, and takes part in those of other members.
+pub struct RecoveryService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+    modules: Arc<ModuleStore>,
+    placement: Arc<PlacementService>,
     /// The run that this process has promised. A step holds the read lock while it changes records.
     promised_run: tokio::sync::RwLock<Option<participant::Run>>,
     retired_records: retired::RetiredCache,
 }
 
-impl Control {
+impl RecoveryService {
+    pub(crate) fn new(
+        swarm: &Swarm,
+        catalog: &Arc<CatalogStore>,
+        modules: &Arc<ModuleStore>,
+        placement: &Arc<PlacementService>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            catalog: catalog.clone(),
+            modules: modules.clone(),
+            placement: placement.clone(),
+            promised_run: tokio::sync::RwLock::default(),
+            retired_records: retired::RetiredCache::default(),
+        })
+    }
+
     pub(crate) fn start_recovery_services(self: &Arc<Self>) {
-        self.register_service(Self::handle_shard_survey);
-        self.register_service(Self::handle_generation_query);
-        self.register_service(Self::handle_generation_promise);
-        self.register_service(Self::handle_cell_freeze);
-        self.register_service(Self::handle_copy_fetch);
-        self.register_service(Self::handle_cell_installation);
+        self.swarm.register_service(self, Self::handle_shard_survey);
+        self.swarm.register_service(self, Self::handle_generation_query);
+        self.swarm.register_service(self, Self::handle_generation_promise);
+        self.swarm.register_service(self, Self::handle_cell_freeze);
+        self.swarm.register_service(self, Self::handle_copy_fetch);
+        self.swarm.register_service(self, Self::handle_cell_installation);
         tokio::spawn(self.clone().reclaim_retired_space());
     }
 }

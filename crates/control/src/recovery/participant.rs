@@ -18,7 +18,7 @@ use tokio::sync::RwLockReadGuard;
 use super::survey::CopyLocation;
 use crate::digest::{Digest, compute_digest};
 use crate::peer_service::convert_decode_error;
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, PeerService, RecoveryService, ServiceId};
 
 const GENERATION_FILE_NAME: &str = "generation";
 /// A value can exceed the size limit of a peer call.
@@ -122,9 +122,9 @@ fn convert_file_error(error: std::io::Error) -> CellError {
     ErrorCode::Unavailable.with_message(format!("cannot access the promised generation: {error}"))
 }
 
-impl Control {
+impl RecoveryService {
     pub(super) fn list_survivors(&self, destroyed: &[ReplicaId]) -> Vec<Member> {
-        let mut members = Vec::clone(&self.get_members());
+        let mut members = Vec::clone(&self.swarm.get_members());
         members.retain(|member| {
             member.mode != Mode::Removed && !destroyed.contains(&member.profile.replica)
         });
@@ -139,8 +139,10 @@ impl Control {
         let (mut encoded_value, mut first_digest) = (Vec::new(), None);
         loop {
             let request = FetchCopy { location, offset: encoded_value.len() };
-            let chunk =
-                self.call_service(location.holder, &request, Priority::Live, deadline).await?;
+            let chunk = self
+                .swarm
+                .call_service(location.holder, &request, Priority::Live, deadline)
+                .await?;
             if *first_digest.get_or_insert(chunk.digest) != chunk.digest {
                 let message = format!("cell {} changed while it was read; retry", location.cell);
                 return Err(ErrorCode::Unavailable.with_message(message));
@@ -164,11 +166,11 @@ impl Control {
             return Err(ErrorCode::Unavailable
                 .with_message("the member tables have not converged yet; retry"));
         }
-        if !self.node.is_disk_verified().await? {
+        if !self.swarm.node.is_disk_verified().await? {
             return Err(ErrorCode::Unavailable
                 .with_message("the node has not finished its rollback check yet; retry"));
         }
-        let directory_count = self.get_genesis()?.directory_count;
+        let directory_count = self.swarm.get_genesis()?.directory_count;
         let directory = CellName::new_directory(request.directory_index).id();
         let directory_index = request.directory_index;
         let is_selected = move |cell: CellId| {
@@ -203,13 +205,14 @@ impl Control {
         _caller: ReplicaId,
         run: Run,
     ) -> Result<(), CellError> {
-        let mut promised_run = self.recovery.promised_run.write().await;
+        let mut promised_run = self.promised_run.write().await;
         if *promised_run != Some(run) {
             if run.generation <= self.read_promised_generation().await? {
                 return Err(create_superseded_error());
             }
             let contents = codec::encode(&run.generation).into();
-            self.node
+            self.swarm
+                .node
                 .write_file(GENERATION_FILE_NAME, contents)
                 .await
                 .map_err(convert_file_error)?;
@@ -224,20 +227,21 @@ impl Control {
         request: FreezeCells,
     ) -> Result<(), CellError> {
         let _guard = self.lock_promise(request.run).await?;
-        self.node.remove_replicas(request.lost_replicas).await?;
-        self.node.freeze_records(request.cells.clone()).await?;
+        self.swarm.node.remove_replicas(request.lost_replicas).await?;
+        self.swarm.node.freeze_records(request.cells.clone()).await?;
         self.verify_values(BTreeSet::from_iter(request.cells)).await
     }
 
     /// Only a load finds damage. Until then, a survey would rank a damaged copy by its header, above an
     /// intact one.
     async fn verify_values(&self, cells: BTreeSet<CellId>) -> Result<(), CellError> {
-        let mut stored = self.node.list_stored_cells(move |cell| cells.contains(&cell)).await?;
+        let mut stored =
+            self.swarm.node.list_stored_cells(move |cell| cells.contains(&cell)).await?;
         stored.retain(|(_, stored)| matches!(stored, StoredCell::Record(_)));
         stream::iter(stored)
             .map(Ok)
             .try_for_each_concurrent(MAX_CONCURRENT_LOADS, |(cell, _)| async move {
-                self.node.load_value(cell).await.map(drop)
+                self.swarm.node.load_value(cell).await.map(drop)
             })
             .await
     }
@@ -249,10 +253,10 @@ impl Control {
     ) -> Result<CopyChunk, CellError> {
         let value = match location.retired_store_index {
             Some(store_index) => {
-                let records = self.recovery.retired_records.load_records(&self.node).await?;
+                let records = self.retired_records.load_records(&self.swarm.node).await?;
                 records.load_value(store_index, location.cell).await?
             }
-            None => self.node.load_value(location.cell).await?,
+            None => self.swarm.node.load_value(location.cell).await?,
         };
         let encoded = value.encode();
         let end = encoded.len().min(offset.saturating_add(COPY_CHUNK_BYTES));
@@ -276,7 +280,11 @@ impl Control {
             insert_directory_entry(&mut value, name, config);
         }
         if !name.is_system() {
-            record_recovery_gap(&mut value, run.generation, self.node.read_clock().swarm_time);
+            record_recovery_gap(
+                &mut value,
+                run.generation,
+                self.swarm.node.read_clock().swarm_time,
+            );
         }
         let header = RecordHeader {
             name: name.clone(),
@@ -290,21 +298,21 @@ impl Control {
             config,
         };
         let guard = self.lock_promise(run).await?;
-        self.node.install_record(header, value).await?;
+        self.swarm.node.install_record(header, value).await?;
         drop(guard);
-        self.submit_operation(name.clone(), Operation::GetVersion, deadline).await?;
+        self.swarm.submit_operation(name.clone(), Operation::GetVersion, deadline).await?;
         tracing::warn!(cell = %name, generation = run.generation, ?source, "recovered a cell");
         Ok(())
     }
 
     async fn lock_promise(&self, run: Run) -> Result<RwLockReadGuard<'_, Option<Run>>, CellError> {
-        let promised_run = self.recovery.promised_run.read().await;
+        let promised_run = self.promised_run.read().await;
         if *promised_run == Some(run) { Ok(promised_run) } else { Err(create_superseded_error()) }
     }
 
     async fn read_promised_generation(&self) -> Result<u64, CellError> {
         let contents =
-            self.node.read_file(GENERATION_FILE_NAME).await.map_err(convert_file_error)?;
+            self.swarm.node.read_file(GENERATION_FILE_NAME).await.map_err(convert_file_error)?;
         contents.map_or(Ok(0), |contents| codec::decode(&contents).map_err(convert_decode_error))
     }
 
@@ -312,9 +320,9 @@ impl Control {
         &self,
         is_selected: impl Fn(CellId) -> bool + Copy + Send + 'static,
     ) -> Result<Vec<(CopyLocation, StoredCell)>, CellError> {
-        let holder = self.node.get_replica_id();
-        let retired = self.recovery.retired_records.load_records(&self.node).await?;
-        let current = self.node.list_stored_cells(is_selected).await?;
+        let holder = self.swarm.node.get_replica_id();
+        let retired = self.retired_records.load_records(&self.swarm.node).await?;
+        let current = self.swarm.node.list_stored_cells(is_selected).await?;
         let current = current.into_iter().map(|(cell, stored)| {
             (CopyLocation { cell, holder, retired_store_index: None }, stored)
         });

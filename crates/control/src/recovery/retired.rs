@@ -15,7 +15,7 @@ use cellswarm_types::{CellError, CellId, ErrorCode, Operation, RecordHeader, Rep
 use futures_util::stream::{self, TryStreamExt};
 use tokio::sync::Mutex;
 
-use crate::{Control, Deadline};
+use crate::{Deadline, RecoveryService};
 
 /// Building the index reads every retired file, so the steps of a run share it for this long.
 const CACHE_LIFETIME: Duration = Duration::from_secs(120);
@@ -93,7 +93,7 @@ impl RetiredCache {
     }
 }
 
-impl Control {
+impl RecoveryService {
     pub(super) async fn reclaim_retired_space(self: Arc<Self>) {
         let (mut interval, mut deleted_replicas) = (DISK_POLL_INTERVAL, Vec::new());
         loop {
@@ -113,13 +113,13 @@ impl Control {
         &self,
         deleted_replicas: &mut Vec<ReplicaId>,
     ) -> Result<(), CellError> {
-        let mut replicas = self.node.list_retired_replicas();
+        let mut replicas = self.swarm.node.list_retired_replicas();
         deleted_replicas.retain(|replica| replicas.contains(replica));
         replicas.retain(|replica| !deleted_replicas.contains(replica));
         if replicas.is_empty() {
             return Ok(());
         }
-        let statistics = self.node.get_statistics().await;
+        let statistics = self.swarm.node.get_statistics().await;
         if !statistics.is_ok_and(|statistics| statistics.runtime.disk_health == DiskHealth::Full) {
             return Ok(());
         }
@@ -136,17 +136,20 @@ impl Control {
 
     async fn remove_retired_store_if_unneeded(&self, replica: ReplicaId) -> Result<(), CellError> {
         // The open files of `RetiredCache` would keep their space in use.
-        let node = self.node.clone();
+        let node = self.swarm.node.clone();
         let read_headers =
             move || RetiredRecords::read_headers(&node, &[replica]).map(|records| records.headers);
         let headers = run_blocking(read_headers).await.map_err(convert_storage_error)?;
         let read_cell = |(_, header): (usize, RecordHeader)| async move {
             let deadline = Deadline::after(CELL_READ_TIMEOUT);
-            self.submit_operation(header.name, Operation::GetVersion, deadline).await.map(drop)
+            self.swarm
+                .submit_operation(header.name, Operation::GetVersion, deadline)
+                .await
+                .map(drop)
         };
         let headers = stream::iter(headers.into_iter().map(Ok));
         headers.try_for_each_concurrent(MAX_CONCURRENT_CELL_READS, read_cell).await?;
-        let node = self.node.clone();
+        let node = self.swarm.node.clone();
         let result = run_blocking(move || node.remove_retired_store(replica)).await;
         result.map_err(convert_storage_error)?;
         tracing::warn!(%replica, "deleted the files of a retired replica ID, because the disk is full");

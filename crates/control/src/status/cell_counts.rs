@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use super::is_live_member;
 use super::zones::{ZoneLossCounter, ZoneLosses};
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, PeerService, ServiceId, StatusService};
 
 const MAX_EXAMPLES: usize = 10;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -52,18 +52,19 @@ impl PeerService for FailureScenario {
     type Reply = CellCounts;
 }
 
-impl Control {
+impl StatusService {
     /// Counts the cells that have no live replica.
     pub(super) async fn count_missing_cells(self: &Arc<Self>) -> CellCounts {
-        let mut members = Vec::clone(&self.get_members());
-        let replica_count = self.get_genesis().map_or(usize::MAX, |genesis| genesis.replica_count);
-        let has_rules = !self.get_catalog().placement_rules.is_empty();
+        let mut members = Vec::clone(&self.swarm.get_members());
+        let replica_count =
+            self.swarm.get_genesis().map_or(usize::MAX, |genesis| genesis.replica_count);
+        let has_rules = !self.catalog.get_catalog().placement_rules.is_empty();
         if !may_lack_replica_set(&members, replica_count, has_rules) {
             return CellCounts::default();
         }
         members.retain(is_live_member);
         let live: Vec<_> = members.iter().map(|member| member.profile.replica).collect();
-        let mut latest_search = self.status.missing_cells.lock().await;
+        let mut latest_search = self.cache.missing_cells.lock().await;
         latest_search.take_if(|search| {
             search.result.borrow().as_ref().is_some_and(|(_, expiry)| {
                 search.live != live || expiry.is_some_and(|expiry| expiry <= Instant::now())
@@ -87,8 +88,10 @@ impl Control {
         let (sender, receiver) = watch::channel(None);
         tokio::spawn(async move {
             let start_time = Instant::now();
-            let result =
-                self.find_missing_cells(&live_members, Deadline::after(SEARCH_TIMEOUT)).await;
+            let result = self
+                .directory
+                .find_missing_cells(&live_members, Deadline::after(SEARCH_TIMEOUT))
+                .await;
             let mut counts = CellCounts { is_partial: result.is_err(), ..CellCounts::default() };
             for name in result.into_iter().flat_map(|missing| missing.names) {
                 let cell = CellCounts {
@@ -113,7 +116,7 @@ impl Control {
         _caller: ReplicaId,
         scenario: FailureScenario,
     ) -> Result<CellCounts, CellError> {
-        Ok(self.count_cells(&scenario, &self.get_members()).await?.0)
+        Ok(self.count_cells(&scenario, &self.swarm.get_members()).await?.0)
     }
 
     pub(super) async fn count_cells(
@@ -121,7 +124,7 @@ impl Control {
         scenario: &FailureScenario,
         members: &[Member],
     ) -> Result<(CellCounts, ZoneLosses), CellError> {
-        let local_replica = self.node.get_replica_id();
+        let local_replica = self.swarm.node.get_replica_id();
         let profiles =
             members.iter().filter(|member| is_live_member(member)).map(|member| &member.profile);
         let live: BTreeSet<_> = profiles.clone().map(|profile| profile.replica).collect();
@@ -130,14 +133,14 @@ impl Control {
             .map(|profile| profile.replica)
             .collect();
 
-        let counted_cells = self.node.filter_replicas(move |replica| {
+        let counted_cells = self.swarm.node.filter_replicas(move |replica| {
             let RecordHeader { name, config, status, .. } = replica.header;
             let first_live_member = config.members.iter().find(|member| live.contains(member));
             (first_live_member == Some(&local_replica) && !status.is_deleted())
                 .then_some((name, config))
         });
         let mut counts = CellCounts::default();
-        let rules = self.get_catalog().placement_rules.clone();
+        let rules = self.catalog.get_catalog().placement_rules.clone();
         let mut zone_counter = ZoneLossCounter::new(&rules, members);
         for (name, config) in counted_cells.await? {
             zone_counter.add_cell(&name, &config);

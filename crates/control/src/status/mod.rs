@@ -5,7 +5,6 @@
 
 mod cell_counts;
 mod diagnosis;
-mod missing_cells;
 mod report;
 mod zones;
 
@@ -16,64 +15,105 @@ use std::time::Duration;
 use cellswarm_api::{CellCounts, FailureScenario, NodeStatus, SwarmStatus};
 use cellswarm_membership::{Member, Mode, Placement};
 use cellswarm_types::{CellError, ErrorCode, LatencyHistogram, ReplicaId};
-use futures_util::StreamExt;
 use report::{NodeReport, ReportRequest, Sample};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::{Control, Deadline, PeerService, describe_member};
+use crate::swarm::is_live_member;
+use crate::{
+    CatalogStore, CellDirectory, FloatingAddressService, PlacementService, Swarm, TimeService,
+    UpgradeService, describe_member,
+};
 
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the collecting node's traffic near 5% of a 10 Mbit/s link, whatever the swarm's size.
 const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
-const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
-pub(crate) struct StatusCache {
+struct StatusCache {
     /// The last status, with the time at which it expires.
     swarm: Mutex<Option<(Instant, SwarmStatus)>>,
     local: Mutex<Option<(Sample, NodeReport)>>,
     missing_cells: Mutex<Option<cell_counts::MissingCellSearch>>,
 }
 
-impl Control {
+/// Collects the status of the swarm, and reports that of this node.
+pub struct StatusService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+    directory: Arc<CellDirectory>,
+    addresses: Arc<FloatingAddressService>,
+    time: Arc<TimeService>,
+    upgrade: Arc<UpgradeService>,
+    placement: Arc<PlacementService>,
+    cache: StatusCache,
+}
+
+impl StatusService {
+    pub(crate) fn new(
+        swarm: &Swarm,
+        catalog: &Arc<CatalogStore>,
+        directory: &Arc<CellDirectory>,
+        addresses: &Arc<FloatingAddressService>,
+        time: &Arc<TimeService>,
+        upgrade: &Arc<UpgradeService>,
+        placement: &Arc<PlacementService>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            catalog: catalog.clone(),
+            directory: directory.clone(),
+            addresses: addresses.clone(),
+            time: time.clone(),
+            upgrade: upgrade.clone(),
+            placement: placement.clone(),
+            cache: StatusCache::default(),
+        })
+    }
+
     pub(crate) fn start_status_services(self: &Arc<Self>) {
-        self.register_service(Self::handle_report_request);
-        self.register_service(Self::handle_failure_scenario);
-        self.register_service(Self::handle_held_cell_query);
-        self.register_service(Self::handle_unheld_cell_search);
-        self.register_service(Self::handle_stored_cell_query);
+        self.swarm.register_service(self, Self::handle_report_request);
+        self.swarm.register_service(self, Self::handle_failure_scenario);
     }
 
     pub async fn get_swarm_status(self: &Arc<Self>) -> SwarmStatus {
-        let mut cache = self.status.swarm.lock().await;
+        let mut cache = self.cache.swarm.lock().await;
         if let Some((_, status)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
             return status.clone();
         }
         let (reports, mut missing_cells) =
-            tokio::join!(self.query_live_members(&ReportRequest), self.count_missing_cells());
-        let members = self.get_members();
+            tokio::join!(self.swarm.query_live_members(&ReportRequest), self.count_missing_cells());
+        let members = self.swarm.get_members();
         let live_members_hash = cell_counts::hash_live_members(&members);
         missing_cells.is_partial |=
             reports.values().any(|report| report.live_members_hash != live_members_hash)
                 || reports.len() != count_live_members(&members);
-        let replica_count =
-            self.node.watch_genesis().borrow().as_ref().map_or(0, |genesis| genesis.replica_count);
+        let replica_count = self
+            .swarm
+            .node
+            .watch_genesis()
+            .borrow()
+            .as_ref()
+            .map_or(0, |genesis| genesis.replica_count);
         let mut zone_losses = zones::ZoneLosses::new();
         for (zone, loss) in reports.values().flat_map(|report| &report.zone_losses) {
             *zone_losses.entry(zone.clone()).or_default() += *loss;
         }
         let mut status = build_status(&members, replica_count, reports);
-        let rules = &self.get_catalog().placement_rules;
-        let zone_findings =
-            zones::describe_zones(&mut status, rules, &self.list_zone_members(), &zone_losses);
+        let rules = &self.catalog.get_catalog().placement_rules;
+        let zone_findings = zones::describe_zones(
+            &mut status,
+            rules,
+            &self.placement.list_zone_members(),
+            &zone_losses,
+        );
         status.cells = cell_counts::merge_counts(missing_cells, status.cells);
-        status.floating_addresses = self.describe_floating_addresses(&status.nodes);
-        status.time = self.get_time_status().await.unwrap_or_default();
+        status.floating_addresses = self.addresses.describe_floating_addresses(&status.nodes);
+        status.time = self.time.get_time_status().await.unwrap_or_default();
         status.findings = diagnosis::diagnose_swarm(&status);
         status.findings.extend(zone_findings);
-        status.findings.splice(..0, self.get_catalog().diagnose_restore());
-        status.findings.extend(self.diagnose_upgrade().await);
+        status.findings.splice(..0, self.catalog.get_catalog().diagnose_restore());
+        status.findings.extend(self.upgrade.diagnose_upgrade().await);
         *cache = Some((
             Instant::now() + Duration::from_millis(status.refresh_interval_ms),
             status.clone(),
@@ -86,43 +126,14 @@ impl Control {
         self: &Arc<Self>,
         scenario: &FailureScenario,
     ) -> Result<CellCounts, CellError> {
-        cell_counts::validate_scenario(scenario, &self.get_members())?;
-        let replies = self.query_live_members(scenario).await;
-        if let Some(name) = self.find_missing_member(&replies) {
+        cell_counts::validate_scenario(scenario, &self.swarm.get_members())?;
+        let replies = self.swarm.query_live_members(scenario).await;
+        if let Some(name) = self.swarm.find_missing_member(&replies) {
             return Err(ErrorCode::Unavailable
                 .with_message(format!("node {name} did not report its cells; retry")));
         }
         Ok(replies.into_values().fold(self.count_missing_cells().await, cell_counts::merge_counts))
     }
-
-    /// Returns the name of a live member that has no reply in `replies`.
-    pub(crate) fn find_missing_member<T>(
-        &self,
-        replies: &BTreeMap<ReplicaId, T>,
-    ) -> Option<String> {
-        let is_missing = |member: &&Member| {
-            is_live_member(member) && !replies.contains_key(&member.profile.replica)
-        };
-        Some(self.get_members().iter().find(is_missing)?.profile.name.clone())
-    }
-
-    /// Returns the replies of the live members that answer in time.
-    pub(crate) async fn query_live_members<S: PeerService>(
-        &self,
-        request: &S,
-    ) -> BTreeMap<ReplicaId, S::Reply> {
-        let (members, create_deadline) =
-            (self.list_live_replicas(), || Deadline::after(QUERY_TIMEOUT));
-        let replies = self.survey_members(members, request, Duration::ZERO, create_deadline);
-        replies
-            .filter_map(|(member, reply)| async move { Some((member, reply.ok()?)) })
-            .collect()
-            .await
-    }
-}
-
-fn is_live_member(member: &Member) -> bool {
-    member.is_alive() && member.mode != Mode::Removed
 }
 
 fn count_live_members(members: &[Member]) -> usize {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::cell_counts::hash_live_members;
 use super::count_live_members;
 use super::zones::ZoneLosses;
-use crate::{Control, PeerService, ServiceId};
+use crate::{PeerService, ServiceId, StatusService};
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// An older sample would hide the present rates in a long average.
@@ -57,13 +57,13 @@ pub(super) struct Sample {
     message_counts: BTreeMap<CellName, u64>,
 }
 
-impl Control {
+impl StatusService {
     pub(super) async fn handle_report_request(
         self: Arc<Self>,
         _caller: ReplicaId,
         _request: ReportRequest,
     ) -> Result<NodeReport, CellError> {
-        let mut cache = self.status.local.lock().await;
+        let mut cache = self.cache.local.lock().await;
         if let Some((_, report)) =
             cache.as_ref().filter(|(sample, _)| sample.time.elapsed() < MIN_SAMPLE_INTERVAL)
         {
@@ -81,13 +81,13 @@ impl Control {
     }
 
     async fn take_sample(&self) -> Result<Sample, CellError> {
-        let (scenario, members) = (FailureScenario::default(), self.get_members());
-        let used_cells = self.node.filter_replicas(|replica| {
+        let (scenario, members) = (FailureScenario::default(), self.swarm.get_members());
+        let used_cells = self.swarm.node.filter_replicas(|replica| {
             let is_used = replica.message_count > 0 && !replica.header.name.is_system();
             is_used.then_some((replica.header.name, replica.message_count))
         });
         let (statistics, (cells, zone_losses), used_cells) = tokio::try_join!(
-            self.node.get_statistics(),
+            self.swarm.node.get_statistics(),
             self.count_cells(&scenario, &members),
             used_cells
         )?;
@@ -95,8 +95,8 @@ impl Control {
         Ok(Sample {
             time: Instant::now(),
             clock_offset_ms: read_wall_clock() as i64
-                - self.node.read_clock().calendar.unix_ms as i64,
-            network: self.describe_network(),
+                - self.swarm.node.read_clock().calendar.unix_ms as i64,
+            network: self.addresses.describe_network(),
             statistics,
             cells,
             zone_losses,

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use waiting::WaitingNode;
 
 use crate::peer_service::MAX_CONCURRENT_MEMBER_CALLS;
-use crate::{Control, Deadline, PeerService, ServiceId, describe_member};
+use crate::{CatalogStore, Deadline, PeerService, ServiceId, Swarm, describe_member};
 
 const CLUSTER_VERSION_KEY: &str = "cluster-version";
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -42,9 +42,19 @@ impl PeerService for RaiseVersions {
     type Reply = VersionReport;
 }
 
-impl Control {
+/// Follows and raises the cluster version.
+pub struct UpgradeService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+}
+
+impl UpgradeService {
+    pub(crate) fn new(swarm: &Swarm, catalog: &Arc<CatalogStore>) -> Arc<Self> {
+        Arc::new(Self { swarm: swarm.clone(), catalog: catalog.clone() })
+    }
+
     pub(crate) fn start_upgrade_services(self: &Arc<Self>) {
-        self.register_service(Self::handle_version_request);
+        self.swarm.register_service(self, Self::handle_version_request);
         tokio::spawn(self.clone().follow_cluster_version());
     }
 
@@ -65,16 +75,17 @@ impl Control {
                 return Err(ErrorCode::Conflict.with_message(obstacle));
             }
             // The second phase needs the catalog, and the first one cannot be undone.
-            self.refresh_catalog(deadline).await?;
+            self.catalog.refresh_catalog(deadline).await?;
             self.require_version(version, deadline).await?;
         }
-        self.update_catalog(deadline, |entries| {
-            if entries.get(CLUSTER_VERSION_KEY) < Some(version) {
-                entries.insert(CLUSTER_VERSION_KEY, &version);
-            }
-            Ok(())
-        })
-        .await?;
+        self.catalog
+            .update_catalog(deadline, |entries| {
+                if entries.get(CLUSTER_VERSION_KEY) < Some(version) {
+                    entries.insert(CLUSTER_VERSION_KEY, &version);
+                }
+                Ok(())
+            })
+            .await?;
         self.exchange_versions(Versions::new_finalized(version)).await
     }
 
@@ -92,7 +103,7 @@ impl Control {
             if members.is_empty() {
                 return Ok(());
             }
-            let replies = self.call_members(&members, &request, deadline).await?;
+            let replies = self.swarm.call_members(&members, &request, deadline).await?;
             confirmed.extend(replies.into_iter().map(|(replica, _)| replica));
         }
     }
@@ -103,11 +114,11 @@ impl Control {
         let call_member = |index: usize| async move {
             let member = Some(&members[index]).filter(|member| member.is_alive())?;
             let (replica, deadline) = (member.profile.replica, Deadline::after(QUERY_TIMEOUT));
-            self.call_service(replica, request, Priority::Live, deadline).await.ok()
+            self.swarm.call_service(replica, request, Priority::Live, deadline).await.ok()
         };
         let calls = stream::iter(0..members.len()).map(call_member);
         let reports: Vec<_> = calls.buffered(MAX_CONCURRENT_MEMBER_CALLS).collect().await;
-        let local = self.node.get_versions().await?;
+        let local = self.swarm.node.get_versions().await?;
         let required_version = reports
             .iter()
             .flatten()
@@ -120,7 +131,7 @@ impl Control {
 
     /// Returns a finding while this node's release has a version that the swarm does not write.
     pub(crate) async fn diagnose_upgrade(&self) -> Option<Finding> {
-        if self.node.get_versions().await.ok()?.cluster == get_max_cluster_version() {
+        if self.swarm.node.get_versions().await.ok()?.cluster == get_max_cluster_version() {
             return None;
         }
         let UpgradeStatus { cluster_version, advice, .. } = self.get_upgrade_status().await.ok()?;
@@ -135,17 +146,24 @@ impl Control {
     }
 
     fn list_current_members(&self) -> Vec<Member> {
-        self.get_members().iter().filter(|member| member.mode != Mode::Removed).cloned().collect()
+        self.swarm
+            .get_members()
+            .iter()
+            .filter(|member| member.mode != Mode::Removed)
+            .cloned()
+            .collect()
     }
 
     async fn follow_cluster_version(self: Arc<Self>) {
-        let mut catalog = self.watch_catalog();
+        let mut catalog = self.catalog.watch_catalog();
         catalog.mark_changed();
         while catalog.changed().await.is_ok() {
-            let Some(version) = self.get_catalog().entries.get(CLUSTER_VERSION_KEY) else {
+            let Some(version) = self.catalog.get_catalog().entries.get(CLUSTER_VERSION_KEY) else {
                 continue;
             };
-            if let Err(error) = self.node.raise_versions(Versions::new_finalized(version)).await {
+            if let Err(error) =
+                self.swarm.node.raise_versions(Versions::new_finalized(version)).await
+            {
                 tracing::error!(%error, "this node cannot adopt the catalog's cluster version");
             }
         }
@@ -156,10 +174,10 @@ impl Control {
         _caller: ReplicaId,
         RaiseVersions(versions): RaiseVersions,
     ) -> Result<VersionReport, CellError> {
-        let storing = self.node.raise_versions(versions);
+        let storing = self.swarm.node.raise_versions(versions);
         Deadline::after(STORE_TIMEOUT).run("storing the cluster version", storing).await??;
         Ok(VersionReport {
-            stored: self.node.get_versions().await?,
+            stored: self.swarm.node.get_versions().await?,
             max: get_max_cluster_version(),
         })
     }

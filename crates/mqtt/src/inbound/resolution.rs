@@ -84,11 +84,12 @@ pub fn try_resolve_publish(
     if credential.is_audited() {
         return None;
     }
-    let (catalog, routes) = (server.control.get_catalog(), server.get_routes());
+    let (catalog, routes) = (server.control.catalog.get_catalog(), server.get_routes());
     let [result] = match_routes(&routes, &catalog, publish, &[]).into_inner().ok()?;
     let (call, route_hash) = result.ok().filter(|_| routes.revision == catalog.revision)?;
     catalog.resolve_method(&call.cell, &call.method).ok()?;
-    let request = server.control.build_call(credential, call, Deadline::after(OPERATION_TIMEOUT));
+    let request =
+        server.control.authorizer.build_call(credential, call, Deadline::after(OPERATION_TIMEOUT));
     let result = match request.now_or_never()? {
         Ok(request) => Ok(ResolvedCall::new(request, route_hash)),
         Err(error) if error.code.is_transient() => return None,
@@ -108,7 +109,7 @@ pub async fn resolve_publish(
     called_routes: &[u64],
 ) -> (Arc<RouteTable>, RouteResults<ResolvedCall>) {
     loop {
-        let catalog = server.control.get_catalog();
+        let catalog = server.control.catalog.get_catalog();
         let routes = pinned_routes.cloned().unwrap_or_else(|| server.get_routes());
         let mut results = RouteResults::new();
         for result in match_routes(&routes, &catalog, publish, called_routes) {
@@ -121,10 +122,10 @@ pub async fn resolve_publish(
             });
         }
         // A newer catalog may declare another payload format.
-        if server.control.get_catalog().revision == catalog.revision {
+        if server.control.catalog.get_catalog().revision == catalog.revision {
             for call in results.iter_mut().flatten().filter(|_| credential.is_audited()) {
                 let deadline = Deadline::after(OPERATION_TIMEOUT);
-                Box::pin(server.control.record_call(
+                Box::pin(server.control.audit.record_call(
                     credential,
                     "mqtt",
                     &mut call.request,
@@ -144,8 +145,8 @@ async fn authorize_call(
 ) -> Result<Request, CellError> {
     let build_call = || async {
         let deadline = Deadline::after(OPERATION_TIMEOUT);
-        let request = server.control.build_call(credential, call.clone(), deadline);
-        let method = server.control.get_catalog().resolve_method(&call.cell, &call.method);
+        let request = server.control.authorizer.build_call(credential, call.clone(), deadline);
+        let method = server.control.catalog.get_catalog().resolve_method(&call.cell, &call.method);
         match method {
             // The caller confirms it, because a read here would block the later publishes.
             Err(error) if !error.code.is_transient() => {

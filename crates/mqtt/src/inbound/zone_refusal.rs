@@ -28,7 +28,7 @@ impl PublishQueue {
             return;
         }
         let zone = control.node().get_zone();
-        let is_remote = |cell: &CellName| control.get_cell_zone(cell) != zone;
+        let is_remote = |cell: &CellName| control.placement.get_cell_zone(cell) != zone;
         for index in 0..self.pending.len() {
             let pending = &self.pending[index];
             let has_timed_out = pending.arrival_time + CALL_TIMEOUT <= connection.now;

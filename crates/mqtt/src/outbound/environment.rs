@@ -80,7 +80,7 @@ async fn access_consumer(
 ) -> Result<ConsumerReply, CellError> {
     let submit_operation = || {
         let operation = Operation::AccessConsumer(request.clone().into());
-        control.submit_operation(cell.clone(), operation, Deadline::after(OPERATION_TIMEOUT))
+        control.swarm.submit_operation(cell.clone(), operation, Deadline::after(OPERATION_TIMEOUT))
     };
     let reply: ConsumerReply = match retry_transient(submit_operation).await {
         Err(error) if error.code == ErrorCode::UnknownCell => ConsumerReply::default(),
@@ -329,7 +329,7 @@ impl Environment for ConnectionEnvironment<'_> {
     }
 
     fn is_process_alive(&self, process_id: u64) -> bool {
-        self.connection.session.server.control.get_members().iter().any(|member| {
+        self.connection.session.server.control.swarm.get_members().iter().any(|member| {
             member.is_alive()
                 && member.profile.replica.0.wrapping_add(member.incarnation.boot_count)
                     == process_id

@@ -69,7 +69,7 @@ impl ZoneWriter {
         let delete_copy = move |zone: String| {
             let (control, client_key) = (session.server.control.clone(), session.client_key);
             async move {
-                let members = control.get_members();
+                let members = control.swarm.get_members();
                 if members.iter().any(|member| member.profile.zone.as_ref() == Some(&zone)) {
                     let is_earlier =
                         |stored: Option<&ZoneCopy>| stored.is_some_and(|copy| copy.epoch < epoch);

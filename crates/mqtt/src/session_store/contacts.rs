@@ -102,7 +102,7 @@ pub async fn read_contact_page(
         max_bytes: MAX_PAGE_BYTES,
     };
     let page: StatePage =
-        match control.submit_operation(get_shard_cell(shard_index), scan, deadline).await {
+        match control.swarm.submit_operation(get_shard_cell(shard_index), scan, deadline).await {
             Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
             result => result?.decode_body()?,
         };
@@ -162,7 +162,7 @@ pub(super) async fn remove_expired_contacts(
             writes: clients.iter().copied().flat_map(build_contact_deletions).collect(),
         };
         let deadline = Deadline::after(OPERATION_TIMEOUT);
-        control.submit_operation(get_shard_cell(shard_index), operation, deadline).await?;
+        control.swarm.submit_operation(get_shard_cell(shard_index), operation, deadline).await?;
     }
     Ok(())
 }

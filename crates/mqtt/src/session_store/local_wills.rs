@@ -237,7 +237,7 @@ async fn recover_entry(server: Arc<MqttServer>, entry: LocalWill) {
     let delay_seconds =
         entry.will.as_ref().map_or(0, |(delay, _)| entry.expiry_seconds.min(*delay));
     sleep(Duration::from_secs(delay_seconds.into())).await;
-    server.control.wait_for_clocks().await;
+    server.control.time.wait_for_clocks().await;
     loop {
         match retry_transient(|| write_owner(&server, &entry)).await {
             Ok(()) => break,

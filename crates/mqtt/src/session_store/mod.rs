@@ -198,10 +198,11 @@ async fn scan_cell(
     loop {
         let scan = Operation::Scan { prefix: prefix.clone(), after, max_bytes: MAX_PAGE_BYTES };
         let deadline = Deadline::after(OPERATION_TIMEOUT);
-        let page: StatePage = match control.submit_operation(cell.clone(), scan, deadline).await {
-            Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
-            result => result?.decode_body()?,
-        };
+        let page: StatePage =
+            match control.swarm.submit_operation(cell.clone(), scan, deadline).await {
+                Err(error) if error.code == ErrorCode::UnknownCell => StatePage::default(),
+                result => result?.decode_body()?,
+            };
         after = page.entries.last().map(|(key, _)| key.clone());
         entries.extend(
             page.entries.into_iter().map(|(key, value)| (key.slice(prefix.len()..), value)),
@@ -305,6 +306,7 @@ impl SessionRecord {
         let cell = get_shard_cell(self.client_key.get_shard_index());
         let operation = Operation::Transact { conditions, writes };
         self.control
+            .swarm
             .submit_operation(cell, operation, Deadline::after(OPERATION_TIMEOUT))
             .await
             .map(drop)

@@ -65,7 +65,7 @@ pub async fn read_local_copy(server: &MqttServer, client_key: ClientKey) -> Opti
 impl ReplicaCopy {
     /// Returns `None` if it has no session to resume.
     pub fn into_record(self, server: &MqttServer, client_key: ClientKey) -> Option<RecordCopy> {
-        let creation_time = server.control.get_genesis().ok()?.creation_time;
+        let creation_time = server.control.swarm.get_genesis().ok()?.creation_time;
         let connection_time = creation_time + self.owner.epoch.get_swarm_age();
         let record = RecordCopy { connection_time, ..self.record };
         server.is_session_resumable(client_key, &self.owner).then_some(record)

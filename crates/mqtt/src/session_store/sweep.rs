@@ -117,7 +117,7 @@ async fn schedule_assigned_shards(server: Arc<MqttServer>) {
 }
 
 fn is_assigned(server: &MqttServer, shard_index: usize) -> bool {
-    let members = server.control.get_members();
+    let members = server.control.swarm.get_members();
     let live_nodes =
         members.iter().filter(|member| member.is_alive()).map(|member| member.profile.replica);
     live_nodes.max_by_key(|node| xxh3_64_with_seed(&node.0.to_le_bytes(), shard_index as u64))
@@ -127,7 +127,7 @@ fn is_assigned(server: &MqttServer, shard_index: usize) -> bool {
 impl Owner {
     /// False if gossip reports that the node of the connection has failed or restarted.
     pub(super) fn is_process_alive(&self, server: &MqttServer) -> bool {
-        server.control.get_members().iter().any(|member| {
+        server.control.swarm.get_members().iter().any(|member| {
             member.is_alive()
                 && (member.profile.replica, member.incarnation.boot_count)
                     == (self.node, self.boot_count)
@@ -146,7 +146,7 @@ impl Shard {
         loop {
             let sweeper = &self.server.sweeper;
             let SweepRequest { clients, is_urgent, .. } = sweeper.wait_until_due(self.index).await;
-            if self.server.control.get_genesis().is_err() {
+            if self.server.control.swarm.get_genesis().is_err() {
                 continue;
             } else if !is_urgent && self.server.is_recovering() {
                 sweeper.schedule_sweep(self.index, &clients, draw_recovery_delay(), false);
@@ -246,7 +246,7 @@ impl Shard {
 
     /// True if the silent `node` may still serve its clients, in a zone that is cut off.
     async fn may_serve_in_zone(&self, node: ReplicaId) -> bool {
-        let (server, members) = (&self.server, self.server.control.get_members());
+        let (server, members) = (&self.server, self.server.control.swarm.get_members());
         let Some(zone) = server.find_zone(node) else { return false };
         let peers = members.iter().filter(|member| {
             member.profile.zone.as_ref() == Some(&zone) && member.mode != Mode::Removed

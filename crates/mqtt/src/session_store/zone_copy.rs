@@ -95,7 +95,7 @@ async fn write_entries(
 ) -> Result<(), CellError> {
     let (operation, deadline) =
         (Operation::Transact { conditions, writes }, Deadline::after(OPERATION_TIMEOUT));
-    control.submit_operation(get_zone_cell(zone), operation, deadline).await.map(drop)
+    control.swarm.submit_operation(get_zone_cell(zone), operation, deadline).await.map(drop)
 }
 
 /// Deletes the oldest entries of the token that holds the most bytes.

@@ -123,7 +123,7 @@ pub(super) async fn record_request(
     let decode_text = |text: String| percent_decode_str(&text).decode_utf8_lossy().into_owned();
     let (target, details) = (&decode_text(parameters.join("/")), &decode_text(details.join(" ")));
     let action = Action { interface: "http", name, target, details, is_per_cell, cause_id: None };
-    let action = Box::pin(control.record_action(credential, action, deadline)).await;
+    let action = Box::pin(control.audit.record_action(credential, action, deadline)).await;
     *RequestOwner::from_extensions(&parts.extensions).lock_action() = Some(action.into());
 }
 

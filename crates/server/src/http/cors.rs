@@ -42,10 +42,15 @@ fn is_swarm_origin(control: &Control, origin: &HeaderValue) -> bool {
         host => host.trim_matches(['[', ']']).parse::<IpAddr>().ok(),
     });
     ip.is_some_and(|ip| {
-        let members = control.get_members();
+        let members = control.swarm.get_members();
         let mut http_addresses = members.iter().filter_map(|member| member.profile.http_address);
         http_addresses.any(|address| address.ip() == ip)
-            || control.get_catalog().list_floating_addresses().iter().any(|&address| address == ip)
+            || control
+                .catalog
+                .get_catalog()
+                .list_floating_addresses()
+                .iter()
+                .any(|&address| address == ip)
     })
 }
 

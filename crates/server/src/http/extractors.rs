@@ -61,7 +61,7 @@ impl RequestOwner {
         self.shared
             .credential
             .get()
-            .map_or(control.client_memory(), |credential| &credential.memory)
+            .map_or(control.authorizer.client_memory(), |credential| &credential.memory)
     }
 
     /// The request's entry in the audit log, if it has one.
@@ -93,14 +93,14 @@ impl Caller {
         scope: Scope,
         resource: impl Into<Resource<'a>>,
     ) -> ApiResult<&Control> {
-        self.state.control.authorize(&self.credential, scope, resource)?;
+        self.state.control.authorizer.authorize(&self.credential, scope, resource)?;
         Ok(&self.state.control)
     }
 
     /// Like [`Self::authorize`] for `cell`, whose type must also be deployed.
     pub async fn authorize_cell(&self, scope: Scope, cell: &CellName) -> ApiResult<&Control> {
         let control = self.authorize_resource(scope, cell)?;
-        control.require_type(cell.type_name(), self.deadline).await?;
+        control.catalog.require_type(cell.type_name(), self.deadline).await?;
         Ok(control)
     }
 }
@@ -112,7 +112,7 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
         let token = parse_bearer_token(&parts.headers)
             .or_else(|error| find_event_source_token(parts).ok_or(error))?;
         let deadline = parse_deadline(&parts.headers, &parts.extensions)?;
-        let credential = state.control.authenticate(token, deadline).await?;
+        let credential = state.control.authorizer.authenticate(token, deadline).await?;
         let owner = RequestOwner::from_extensions(&parts.extensions);
         if let Some(permit) = &owner.refusal_permit
             && !(credential.is_admin()

@@ -18,8 +18,11 @@ pub fn create_router() -> ApiRouter {
 async fn list_addresses(caller: Caller) -> ApiResult<Json<AddressList>> {
     caller.authorize(Scope::Read, None)?;
     let control = &caller.state.control;
-    let status = caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
-    Ok(Json(AddressList { addresses: control.describe_floating_addresses(&status.nodes) }))
+    let status =
+        caller.deadline.run("collecting the status", control.status.get_swarm_status()).await?;
+    Ok(Json(AddressList {
+        addresses: control.addresses.describe_floating_addresses(&status.nodes),
+    }))
 }
 
 /// Adds the unused IPv4 addresses `FIRST-LAST` to the pool of floating addresses.
@@ -32,7 +35,10 @@ async fn add_addresses(
 ) -> ApiResult<Json<AddressPool>> {
     let control = caller.authorize(Scope::Admin, None)?;
     Ok(Json(
-        control.add_floating_addresses(range.parse()?, zone.as_deref(), caller.deadline).await?,
+        control
+            .addresses
+            .add_floating_addresses(range.parse()?, zone.as_deref(), caller.deadline)
+            .await?,
     ))
 }
 
@@ -43,5 +49,5 @@ async fn remove_addresses(
     PathSegment(range): PathSegment,
 ) -> ApiResult<Json<AddressPool>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.remove_floating_addresses(range.parse()?, caller.deadline).await?))
+    Ok(Json(control.addresses.remove_floating_addresses(range.parse()?, caller.deadline).await?))
 }

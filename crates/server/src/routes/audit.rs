@@ -18,5 +18,5 @@ async fn list_audit_entries(
     QueryString(query): QueryString<AuditQuery>,
 ) -> ApiResult<Json<AuditList>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.list_audit_entries(&query, caller.deadline).await?))
+    Ok(Json(control.audit.list_audit_entries(&query, caller.deadline).await?))
 }

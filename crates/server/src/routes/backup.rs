@@ -35,7 +35,7 @@ pub fn create_router() -> ApiRouter {
 /// Returns the number of a new backup, and the site's settings.
 #[utoipa::path(post, path = paths::BACKUPS, responses((status = OK, body = StartedBackup)))]
 async fn start_backup(caller: Caller) -> ApiResult<Json<StartedBackup>> {
-    Ok(Json(caller.authorize(Scope::Admin, None)?.start_backup(caller.deadline).await?))
+    Ok(Json(caller.authorize(Scope::Admin, None)?.backups.start_backup(caller.deadline).await?))
 }
 
 /// Starts or resumes a restore. Calls are refused until it is finished.
@@ -45,7 +45,13 @@ async fn start_restore(
     caller: Caller,
     JsonBody(request): JsonBody<RestoreState>,
 ) -> ApiResult<Json<RestoreState>> {
-    Ok(Json(caller.authorize(Scope::Admin, None)?.start_restore(&request, caller.deadline).await?))
+    Ok(Json(
+        caller
+            .authorize(Scope::Admin, None)?
+            .backups
+            .start_restore(&request, caller.deadline)
+            .await?,
+    ))
 }
 
 /// Ends the imports. The nodes then resume the restored timers and sends, and admit calls.
@@ -55,20 +61,26 @@ async fn finish_imports(
     caller: Caller,
     JsonBody(state): JsonBody<RestoreState>,
 ) -> ApiResult<Json<()>> {
-    Ok(Json(caller.authorize(Scope::Admin, None)?.finish_imports(&state, caller.deadline).await?))
+    Ok(Json(
+        caller
+            .authorize(Scope::Admin, None)?
+            .backups
+            .finish_imports(&state, caller.deadline)
+            .await?,
+    ))
 }
 
 /// Discards the outcome of a finished restore, so that its file is treated as any other again.
 #[utoipa::path(delete, path = paths::RESTORE_OUTCOME, responses((status = OK)))]
 async fn discard_restore_outcome(caller: Caller) -> ApiResult<Json<()>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.discard_restore_outcome(caller.deadline).await?))
+    Ok(Json(control.backups.discard_restore_outcome(caller.deadline).await?))
 }
 
 /// Finishes the restore.
 #[utoipa::path(delete, path = paths::RESTORE, responses((status = OK)))]
 async fn finish_restore(caller: Caller) -> ApiResult<Json<()>> {
-    Ok(Json(caller.authorize(Scope::Admin, None)?.finish_restore(caller.deadline).await?))
+    Ok(Json(caller.authorize(Scope::Admin, None)?.backups.finish_restore(caller.deadline).await?))
 }
 
 /// Returns the current module of a type, or that of its canary.
@@ -81,6 +93,7 @@ async fn export_module(
 ) -> ApiResult<Bytes> {
     Ok(caller
         .authorize(Scope::Admin, Some(&type_name))?
+        .backups
         .export_module(&type_name, query.deployment, caller.deadline)
         .await?)
 }
@@ -105,6 +118,7 @@ async fn import_type(
         .unwrap_or_default();
     Ok(Json(
         control
+            .backups
             .import_type(&type_name, body.bytes, query.source_deployment, rollout, caller.deadline)
             .await?,
     ))
@@ -120,7 +134,7 @@ async fn export_cell(
 ) -> ApiResult<Vec<u8>> {
     let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
     let response =
-        control.submit_operation(cell, Operation::Export { backup }, caller.deadline).await?;
+        control.swarm.submit_operation(cell, Operation::Export { backup }, caller.deadline).await?;
     Ok(codec::encode(&(response.version, response.body)))
 }
 
@@ -132,7 +146,10 @@ async fn release_snapshot(
     QueryString(BackupId { backup }): QueryString<BackupId>,
 ) -> ApiResult<Json<()>> {
     let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
-    control.submit_operation(cell, Operation::ReleaseSnapshot { backup }, caller.deadline).await?;
+    control
+        .swarm
+        .submit_operation(cell, Operation::ReleaseSnapshot { backup }, caller.deadline)
+        .await?;
     Ok(Json(()))
 }
 
@@ -148,7 +165,7 @@ async fn import_cell(
 ) -> ApiResult<Json<()>> {
     let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
     let body = LimitedBody::<MAX_VALUE_BYTES>::from_request(request, &caller.state).await?;
-    control.import_cell(cell, body.bytes, query, caller.deadline).await?;
+    control.backups.import_cell(cell, body.bytes, query, caller.deadline).await?;
     Ok(Json(()))
 }
 
@@ -156,7 +173,7 @@ async fn import_cell(
 #[utoipa::path(delete, path = paths::VALUE_SUSPENSION, responses((status = OK)))]
 async fn resume_cell(caller: Caller, CellPath { cell, .. }: CellPath) -> ApiResult<Json<()>> {
     let control = caller.authorize(Scope::Admin, Some(cell.type_name()))?;
-    control.submit_operation(cell, Operation::Resume, caller.deadline).await?;
+    control.swarm.submit_operation(cell, Operation::Resume, caller.deadline).await?;
     Ok(Json(()))
 }
 
@@ -174,7 +191,9 @@ async fn restore_state(
 ) -> ApiResult<Json<CellVersion>> {
     let control = caller.authorize_resource(Scope::Admin, &cell)?;
     let body = LimitedBody::<MAX_VALUE_BYTES>::from_request(request, &caller.state).await?;
-    let operation =
-        control.build_state_restoration(&cell, body.bytes.clone(), &query, caller.deadline).await?;
+    let operation = control
+        .backups
+        .build_state_restoration(&cell, body.bytes.clone(), &query, caller.deadline)
+        .await?;
     administer_cell(caller, cell, &headers, operation).await
 }

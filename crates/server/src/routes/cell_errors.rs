@@ -22,7 +22,7 @@ async fn list_failing_cells(
     let resource = query.type_name.as_deref().map_or(Resource::Swarm, Resource::AnyCellOf);
     let control = caller.authorize_resource(Scope::Read, resource)?;
     if let Some(type_name) = &query.type_name {
-        control.require_type(type_name, caller.deadline).await?;
+        control.catalog.require_type(type_name, caller.deadline).await?;
     }
-    Ok(Json(control.list_failing_cells(query, &caller.credential, caller.deadline).await?))
+    Ok(Json(control.queries.list_failing_cells(query, &caller.credential, caller.deadline).await?))
 }

@@ -73,9 +73,9 @@ async fn call_cell(
     let LimitedBody::<MAX_PAYLOAD_BYTES> { bytes: payload, reservation: _reservation } =
         LimitedBody::from_request(request, &state).await?;
     let call = Call { cell, method, payload, message_id };
-    let mut request = state.control.build_call(&credential, call, deadline).await?;
+    let mut request = state.control.authorizer.build_call(&credential, call, deadline).await?;
     let action = if is_audited {
-        let entry = state.control.record_call(&credential, "http", &mut request, deadline);
+        let entry = state.control.audit.record_call(&credential, "http", &mut request, deadline);
         Box::pin(entry).await.map(Box::new)
     } else {
         None
@@ -123,7 +123,7 @@ async fn inspect_cell(
 ) -> ApiResult<Json<CellInfo>> {
     let control = caller.authorize_cell(Scope::Read, &cell).await?;
     let response =
-        control.submit_operation(cell.clone(), Operation::Inspect, caller.deadline).await?;
+        control.swarm.submit_operation(cell.clone(), Operation::Inspect, caller.deadline).await?;
     require_existing_cell(&cell, response.version)?;
     let description: CellDescription = response.decode_body()?;
     let replicas = description.config.members.iter();
@@ -214,7 +214,7 @@ pub async fn submit_administration(
         Request { message_id: parse_message_id(headers)?, ..Request::new(cell.clone(), operation) };
     let result = control.node().submit(request, caller.deadline.get_remaining_time()).await;
     if result.as_ref().is_err_and(|error| error.code == ErrorCode::UnknownCell) {
-        control.require_type(cell.type_name(), caller.deadline).await?;
+        control.catalog.require_type(cell.type_name(), caller.deadline).await?;
     }
     Ok(result?)
 }
@@ -226,11 +226,11 @@ async fn get_version(
     CellPath { cell, .. }: CellPath,
 ) -> ApiResult<Json<CellVersion>> {
     let control = caller.authorize_cell(Scope::Read, &cell).await?;
-    let version = match control.submit_operation(cell, Operation::GetVersion, caller.deadline).await
-    {
-        Err(error) if error.code == ErrorCode::UnknownCell => 0,
-        result => result?.version,
-    };
+    let version =
+        match control.swarm.submit_operation(cell, Operation::GetVersion, caller.deadline).await {
+            Err(error) if error.code == ErrorCode::UnknownCell => 0,
+            result => result?.version,
+        };
     Ok(Json(CellVersion { version }))
 }
 
@@ -250,7 +250,7 @@ async fn read_state(
     let prefix = query.prefix.unwrap_or_default().into();
     let max_bytes = if query.all == Some(true) { u32::MAX } else { STATE_PAGE_BYTES };
     let scan = Operation::Scan { prefix, after, max_bytes };
-    let response = control.submit_operation(cell.clone(), scan, caller.deadline).await?;
+    let response = control.swarm.submit_operation(cell.clone(), scan, caller.deadline).await?;
     require_existing_cell(&cell, response.version)?;
     let page: StatePage = response.decode_body()?;
     let last_entry = page.entries.last().filter(|_| page.has_more);
@@ -284,8 +284,8 @@ async fn list_cells(
     let resource = query.type_name.as_deref().map_or(Resource::Swarm, Resource::AnyCellOf);
     let control = caller.authorize_resource(Scope::Read, resource)?;
     if let Some(type_name) = &query.type_name {
-        control.require_type(type_name, caller.deadline).await?;
+        control.catalog.require_type(type_name, caller.deadline).await?;
     }
     let is_visible = |cell: &_| caller.credential.covers_cell(cell);
-    Ok(Json(control.list_cells(&query, is_visible, caller.deadline).await?))
+    Ok(Json(control.directory.list_cells(&query, is_visible, caller.deadline).await?))
 }

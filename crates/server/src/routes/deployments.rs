@@ -28,7 +28,8 @@ pub fn create_router() -> ApiRouter {
 /// Returns the current deployment and the canary of each type that the token covers.
 #[utoipa::path(get, path = paths::TYPES, responses((status = OK, body = TypeList)))]
 async fn list_types(caller: Caller) -> ApiResult<Json<TypeList>> {
-    let catalog = caller.authorize(Scope::Read, None)?.refresh_catalog(caller.deadline).await?;
+    let catalog =
+        caller.authorize(Scope::Read, None)?.catalog.refresh_catalog(caller.deadline).await?;
     let is_visible = |current: &&DeploymentInfo| caller.credential.covers_type(&current.type_name);
     let [types, canaries] = [&catalog.types, &catalog.canaries]
         .map(|deployments| deployments.values().filter(is_visible).cloned().collect());
@@ -48,7 +49,12 @@ async fn deploy_type(
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
-    Ok(Json(control.deploy_module(&type_name, body.bytes, None, force, caller.deadline).await?))
+    Ok(Json(
+        control
+            .deployments
+            .deploy_module(&type_name, body.bytes, None, force, caller.deadline)
+            .await?,
+    ))
 }
 
 /// Removes a type. It is a `conflict` while the type has cells or routes, and may be repeated.
@@ -58,7 +64,7 @@ async fn remove_type(
     PathSegment(type_name): PathSegment,
 ) -> ApiResult<Json<RemovedType>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
-    Ok(Json(control.remove_type(&type_name, caller.deadline).await?))
+    Ok(Json(control.deployments.remove_type(&type_name, caller.deadline).await?))
 }
 
 /// Fails as deploying the module would, or returns its methods. Changes nothing.
@@ -73,11 +79,14 @@ async fn check_deployment(
 ) -> ApiResult<Json<Vec<MethodInfo>>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
     let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
-    let methods =
-        control.check_deployment(&type_name, body.bytes, force, caller.deadline).await?.methods;
-    control.refresh_catalog(caller.deadline).await?.entries.require_changeable_types()?;
+    let methods = control
+        .deployments
+        .check_deployment(&type_name, body.bytes, force, caller.deadline)
+        .await?
+        .methods;
+    control.catalog.refresh_catalog(caller.deadline).await?.entries.require_changeable_types()?;
     let added_bytes = estimate_deployment_bytes(&methods) + reserved_bytes as usize;
-    control.require_catalog_space(added_bytes, caller.deadline).await?;
+    control.deployments.require_catalog_space(added_bytes, caller.deadline).await?;
     Ok(Json(methods))
 }
 
@@ -88,7 +97,7 @@ async fn check_type_removal(
     PathSegment(type_name): PathSegment,
 ) -> ApiResult<Json<()>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
-    Ok(Json(control.check_type_removal(&type_name, caller.deadline).await?))
+    Ok(Json(control.deployments.check_type_removal(&type_name, caller.deadline).await?))
 }
 
 /// Returns the retained deployments of a type.
@@ -100,7 +109,7 @@ async fn list_deployments(
 ) -> ApiResult<Json<DeploymentList>> {
     let control = caller.authorize(Scope::Read, Some(&type_name))?;
     Ok(Json(DeploymentList {
-        deployments: control.list_deployments(&type_name, caller.deadline).await?,
+        deployments: control.deployments.list_deployments(&type_name, caller.deadline).await?,
     }))
 }
 
@@ -115,7 +124,12 @@ async fn roll_back_type(
     JsonBody(request): JsonBody<RollbackRequest>,
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
-    Ok(Json(control.roll_back_type(&type_name, request.deployment, force, caller.deadline).await?))
+    Ok(Json(
+        control
+            .deployments
+            .roll_back_type(&type_name, request.deployment, force, caller.deadline)
+            .await?,
+    ))
 }
 
 /// Deploys a module to some cells of a type, and to those of its present canary.
@@ -133,7 +147,10 @@ async fn deploy_canary(
     let query = CanaryQuery::from_pairs(pairs)?;
     let canary = Some(query.parse_selector()?);
     Ok(Json(
-        control.deploy_module(&type_name, body.bytes, canary, query.force, caller.deadline).await?,
+        control
+            .deployments
+            .deploy_module(&type_name, body.bytes, canary, query.force, caller.deadline)
+            .await?,
     ))
 }
 
@@ -146,7 +163,7 @@ async fn roll_back_canary(
     QueryString(ForceQuery { force }): QueryString<ForceQuery>,
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
-    Ok(Json(control.roll_back_canary(&type_name, force, caller.deadline).await?))
+    Ok(Json(control.deployments.roll_back_canary(&type_name, force, caller.deadline).await?))
 }
 
 /// Makes the canary of a type the deployment of all its cells.
@@ -160,7 +177,12 @@ async fn promote_canary(
     JsonBody(request): JsonBody<PromotionRequest>,
 ) -> ApiResult<Json<DeploymentInfo>> {
     let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
-    Ok(Json(control.promote_canary(&type_name, request.deployment, force, caller.deadline).await?))
+    Ok(Json(
+        control
+            .deployments
+            .promote_canary(&type_name, request.deployment, force, caller.deadline)
+            .await?,
+    ))
 }
 
 /// Returns the current deployment of a type and its canary, with their runs and failures.
@@ -170,5 +192,5 @@ async fn read_type_status(
     PathSegment(type_name): PathSegment,
 ) -> ApiResult<Json<TypeStatus>> {
     let control = caller.authorize(Scope::Read, Some(&type_name))?;
-    Ok(Json(control.read_type_status(&type_name, caller.deadline).await?))
+    Ok(Json(control.deployments.read_type_status(&type_name, caller.deadline).await?))
 }

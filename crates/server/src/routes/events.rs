@@ -148,7 +148,7 @@ async fn open_pattern_stream(
         }
         None => {
             let control = &caller.state.control;
-            control.wait_for_clocks().await;
+            control.time.wait_for_clocks().await;
             // No node's clock may place a command from before this request after the start.
             tokio::time::sleep(control.node().read_clock().get_ordering_margin()).await;
             let clock = may_swarm_time_lag(control).then(|| control.node().read_clock());
@@ -175,7 +175,7 @@ pub(super) async fn authorize_pattern(caller: &Caller, pattern: &CellPattern) ->
         }
         type_name => {
             let control = caller.authorize_resource(Scope::Read, Resource::AnyCellOf(type_name))?;
-            control.require_type(type_name, caller.deadline).await?;
+            control.catalog.require_type(type_name, caller.deadline).await?;
         }
     }
     Ok(())
@@ -183,7 +183,7 @@ pub(super) async fn authorize_pattern(caller: &Caller, pattern: &CellPattern) ->
 
 /// Returns a value from 1 to [`MAX_SWARM_TAG`].
 fn compute_swarm_tag(control: &Control) -> Result<u64, CellError> {
-    Ok(control.get_genesis()?.swarm_id % MAX_SWARM_TAG + 1)
+    Ok(control.swarm.get_genesis()?.swarm_id % MAX_SWARM_TAG + 1)
 }
 
 /// True if `checkpoint` can only be from another swarm, such as the source of a restored backup.
@@ -194,20 +194,20 @@ async fn precedes_restore(caller: &Caller, checkpoint: &Checkpoint) -> Result<bo
     }
     let is_in_future =
         || resume_time > control.node().read_clock().swarm_time + MAX_CHECKPOINT_LEAD_MS;
-    if !is_in_future() || control.read_directory_generation(caller.deadline).await? == 0 {
+    if !is_in_future() || control.backups.read_directory_generation(caller.deadline).await? == 0 {
         return Ok(false);
     }
-    control.wait_for_clocks().await;
+    control.time.wait_for_clocks().await;
     Ok(is_in_future() && !may_swarm_time_lag(control))
 }
 
 /// True if the members that are down can be a majority of a cell's replicas. They may have run last, and
 /// have committed events with a later swarm time than any running node has.
 fn may_swarm_time_lag(control: &Control) -> bool {
-    let members = control.get_members();
+    let members = control.swarm.get_members();
     let missing =
         members.iter().filter(|member| !member.is_alive() && member.mode != Mode::Removed);
-    control.get_genesis().is_ok_and(|genesis| missing.count() > genesis.replica_count / 2)
+    control.swarm.get_genesis().is_ok_and(|genesis| missing.count() > genesis.replica_count / 2)
 }
 
 /// The `id` of a pattern stream: a number, followed by a dot and `calendar_start` if it has one.
@@ -367,7 +367,7 @@ impl Subscription {
         let result = tokio::select! {
             biased;
             () = state.shutdown.cancelled() => return None,
-            error = state.control.wait_for_revocation(&credential) => Err(error),
+            error = state.control.authorizer.wait_for_revocation(&credential) => Err(error),
             result = self.wait_for_chunk() => result,
             () = tokio::time::sleep(HEARTBEAT_INTERVAL) => Ok(HEARTBEAT.to_owned()),
         };

@@ -25,7 +25,7 @@ pub fn create_router() -> ApiRouter {
 
 async fn read_cell(caller: &Caller, cell: CellName, operation: Operation) -> ApiResult<Response> {
     let control = caller.authorize_cell(Scope::Read, &cell).await?;
-    let response = control.submit_operation(cell.clone(), operation, caller.deadline).await?;
+    let response = control.swarm.submit_operation(cell.clone(), operation, caller.deadline).await?;
     require_existing_cell(&cell, response.version)?;
     Ok(response)
 }

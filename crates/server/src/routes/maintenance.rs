@@ -25,7 +25,11 @@ async fn get_member_activity(
     PathSegment(name): PathSegment,
 ) -> ApiResult<Json<MemberActivity>> {
     Ok(Json(
-        caller.authorize(Scope::Read, None)?.get_member_activity(&name, caller.deadline).await?,
+        caller
+            .authorize(Scope::Read, None)?
+            .members
+            .get_member_activity(&name, caller.deadline)
+            .await?,
     ))
 }
 
@@ -51,7 +55,7 @@ async fn remove_members(
     let power_domain = selection.power_domain.as_ref().map(|name| format!("power={name}"));
     note.describe_action(&selection.nodes.join(","), &power_domain.unwrap_or_default());
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.remove_members(&selection, caller.deadline).await?))
+    Ok(Json(control.members.remove_members(&selection, caller.deadline).await?))
 }
 
 /// Counts the cells that would lose their majority if the nodes stopped now. Changes nothing.
@@ -62,7 +66,11 @@ async fn check_stop(
     JsonBody(request): JsonBody<StopCheckRequest>,
 ) -> ApiResult<Json<StopCheck>> {
     Ok(Json(
-        caller.authorize(Scope::Admin, None)?.check_stop(&request.nodes, caller.deadline).await?,
+        caller
+            .authorize(Scope::Admin, None)?
+            .members
+            .check_stop(&request.nodes, caller.deadline)
+            .await?,
     ))
 }
 
@@ -73,5 +81,11 @@ async fn recover_cells(
     caller: Caller,
     JsonBody(request): JsonBody<RecoveryRequest>,
 ) -> ApiResult<Json<RecoveryPage>> {
-    Ok(Json(caller.authorize(Scope::Admin, None)?.recover_cells(&request, caller.deadline).await?))
+    Ok(Json(
+        caller
+            .authorize(Scope::Admin, None)?
+            .recovery
+            .recover_cells(&request, caller.deadline)
+            .await?,
+    ))
 }

@@ -18,7 +18,7 @@ pub fn create_router() -> ApiRouter {
 #[utoipa::path(get, path = paths::PLACEMENT_RULES, responses((status = OK, body = RuleList)))]
 async fn list_placement_rules(caller: Caller) -> ApiResult<Json<RuleList>> {
     let control = caller.authorize(Scope::Read, None)?;
-    Ok(Json(control.list_placement_rules(caller.deadline).await?))
+    Ok(Json(control.placement.list_placement_rules(caller.deadline).await?))
 }
 
 /// Replaces all placement rules in one step.
@@ -31,6 +31,7 @@ async fn replace_placement_rules(
 ) -> ApiResult<Json<RuleList>> {
     let control = caller.authorize(Scope::Admin, None)?;
     control
+        .placement
         .edit_placement_rules(query, caller.deadline, |rules| {
             rules.clone_from(&list.rules);
             Ok(())
@@ -52,6 +53,7 @@ async fn put_placement_rule(
 ) -> ApiResult<Json<RuleDefinition>> {
     let control = caller.authorize(Scope::Admin, None)?;
     control
+        .placement
         .edit_placement_rules(query, caller.deadline, |rules| {
             Ok(rules.insert(name.clone(), rule.clone()))
         })
@@ -66,13 +68,16 @@ async fn remove_placement_rule(
     PathSegment(name): PathSegment,
 ) -> ApiResult<Json<RuleDefinition>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    let removal =
-        control.edit_placement_rules(RuleChangeQuery::default(), caller.deadline, |rules| {
+    let removal = control.placement.edit_placement_rules(
+        RuleChangeQuery::default(),
+        caller.deadline,
+        |rules| {
             rules.remove(&name).ok_or_else(|| {
                 ErrorCode::NotFound.with_message(format!(
                     "no placement rule is named \"{name:.80}\"; see `cellswarm placement list`"
                 ))
             })
-        });
+        },
+    );
     Ok(Json(removal.await?))
 }

@@ -36,14 +36,14 @@ async fn check_health(State(state): State<Arc<ServerState>>) -> impl IntoRespons
     responses((status = OK), (status = SERVICE_UNAVAILABLE, body = cellswarm_api::ErrorBody)))]
 async fn check_readiness(State(state): State<Arc<ServerState>>) -> ApiResult<Json<Value>> {
     let control = &state.control;
-    let replica_count = control.get_genesis()?.replica_count;
-    let live_count = control.get_members().iter().filter(|member| member.is_alive()).count();
+    let replica_count = control.swarm.get_genesis()?.replica_count;
+    let live_count = control.swarm.get_members().iter().filter(|member| member.is_alive()).count();
     let gossiped_revision = *control.node().watch_catalog_version().borrow();
     let cause = if live_count <= replica_count / 2 {
         format!(
             "this node sees {live_count} live members, which is no majority of {replica_count} replicas"
         )
-    } else if control.get_catalog().revision < gossiped_revision.max(1) {
+    } else if control.catalog.get_catalog().revision < gossiped_revision.max(1) {
         "this node has not fetched the current tokens and types yet".to_owned()
     } else if !control.node().is_disk_verified().await? {
         "this node does not vote until its peers have confirmed that its disk is current".to_owned()

@@ -22,5 +22,5 @@ async fn query_cells(
     let pattern = query.parse_pattern()?;
     authorize_pattern(&caller, &pattern).await?;
     let Caller { state, credential, deadline, .. } = &caller;
-    Ok(Json(state.control.query_cells(pattern, &query, credential, *deadline).await?))
+    Ok(Json(state.control.queries.query_cells(pattern, &query, credential, *deadline).await?))
 }

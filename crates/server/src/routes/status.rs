@@ -17,7 +17,7 @@ async fn get_status(caller: Caller) -> ApiResult<Json<SwarmStatus>> {
     caller.authorize(Scope::Read, None)?;
     let control = &caller.state.control;
     let mut status =
-        caller.deadline.run("collecting the status", control.get_swarm_status()).await?;
+        caller.deadline.run("collecting the status", control.status.get_swarm_status()).await?;
     hide_other_cells(&caller, &mut status.cells);
     status.hottest_cells.retain(|rate| caller.credential.covers_cell_text(&rate.cell));
     status.deadlocked_cells.retain(|cell| caller.credential.covers_cell_text(cell));
@@ -38,7 +38,7 @@ async fn predict_failure(
     caller.authorize(Scope::Read, None)?;
     let control = &caller.state.control;
     let mut cells =
-        caller.deadline.run("counting cells", control.predict_failure(&scenario)).await??;
+        caller.deadline.run("counting cells", control.status.predict_failure(&scenario)).await??;
     hide_other_cells(&caller, &mut cells);
     Ok(Json(cells))
 }

@@ -31,7 +31,7 @@ pub fn create_router() -> ApiRouter {
 /// Returns this node's view of the members.
 #[utoipa::path(get, path = paths::MEMBERS, responses((status = OK, body = MemberList)))]
 async fn list_members(caller: Caller) -> ApiResult<Json<MemberList>> {
-    let members = caller.authorize(Scope::Read, None)?.get_members();
+    let members = caller.authorize(Scope::Read, None)?.swarm.get_members();
     let members = members.iter().filter(|member| member.mode != Mode::Removed);
     Ok(Json(MemberList { members: members.map(describe_member).collect() }))
 }
@@ -47,7 +47,7 @@ async fn set_member_mode(
 ) -> ApiResult<Json<ModeSetting>> {
     note.describe_action("", &format!("{:?}", setting.mode).to_lowercase());
     let control = caller.authorize(Scope::Admin, None)?;
-    control.set_member_mode(&name, setting.mode, caller.deadline).await?;
+    control.members.set_member_mode(&name, setting.mode, caller.deadline).await?;
     Ok(Json(setting))
 }
 
@@ -58,11 +58,11 @@ async fn initialize_swarm(
     State(state): State<Arc<ServerState>>,
     request: Request,
 ) -> ApiResult<Json<InitResponse>> {
-    state.control.authenticate_key_holder(parse_bearer_token(request.headers())?)?;
+    state.control.keys.authenticate_key_holder(parse_bearer_token(request.headers())?)?;
     let deadline = parse_deadline(request.headers(), request.extensions())?;
     let JsonBody(request) = JsonBody::<InitRequest>::from_request(request, &state).await?;
-    let response = state.control.initialize_swarm(&request, deadline).await?;
-    state.control.record_initialization();
+    let response = state.control.initializer.initialize_swarm(&request, deadline).await?;
+    state.control.audit.record_initialization();
     Ok(Json(response))
 }
 
@@ -78,5 +78,5 @@ async fn rotate_key(
         .key
         .parse::<SwarmKey>()
         .map_err(|error| ApiError::new_invalid(error.to_string()))?;
-    Ok(Json(control.rotate_key(&key, request.force, caller.deadline).await?))
+    Ok(Json(control.keys.rotate_key(&key, request.force, caller.deadline).await?))
 }

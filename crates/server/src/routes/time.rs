@@ -19,7 +19,7 @@ pub fn create_router() -> ApiRouter {
 /// Returns calendar time and its source.
 #[utoipa::path(get, path = paths::TIME, responses((status = OK, body = TimeStatus)))]
 async fn get_time(caller: Caller) -> ApiResult<Json<TimeStatus>> {
-    Ok(Json(caller.authorize(Scope::Read, None)?.get_time_status().await?))
+    Ok(Json(caller.authorize(Scope::Read, None)?.time.get_time_status().await?))
 }
 
 /// Sets calendar time, forward or back. Delays are not affected.
@@ -34,8 +34,8 @@ async fn set_time(
 ) -> ApiResult<Json<TimeStatus>> {
     note.describe_action(&setting.time, "");
     let control = caller.authorize(Scope::Admin, None)?;
-    control.set_time(&setting.time, force, caller.deadline).await?;
-    Ok(Json(control.get_time_status().await?))
+    control.time.set_time(&setting.time, force, caller.deadline).await?;
+    Ok(Json(control.time.get_time_status().await?))
 }
 
 /// Sets the site's time zone.
@@ -48,8 +48,8 @@ async fn set_time_zone(
 ) -> ApiResult<Json<TimeStatus>> {
     note.describe_action(&setting.zone, "");
     let control = caller.authorize(Scope::Admin, None)?;
-    control.set_time_zone(&setting.zone, caller.deadline).await?;
-    Ok(Json(control.get_time_status().await?))
+    control.time.set_time_zone(&setting.zone, caller.deadline).await?;
+    Ok(Json(control.time.get_time_status().await?))
 }
 
 /// Chooses the nodes whose wall clocks count.
@@ -62,6 +62,6 @@ async fn set_time_sources(
 ) -> ApiResult<Json<TimeStatus>> {
     note.describe_action(&setting.nodes.join(","), "");
     let control = caller.authorize(Scope::Admin, None)?;
-    control.set_time_sources(setting.nodes, caller.deadline).await?;
-    Ok(Json(control.get_time_status().await?))
+    control.time.set_time_sources(setting.nodes, caller.deadline).await?;
+    Ok(Json(control.time.get_time_status().await?))
 }

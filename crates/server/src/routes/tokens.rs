@@ -40,7 +40,9 @@ async fn create_token(
     JsonBody(grant): JsonBody<TokenGrant>,
 ) -> ApiResult<Json<CreatedToken>> {
     describe_grants(&note, [&grant].into_iter());
-    Ok(Json(caller.authorize(Scope::Admin, None)?.create_token(&grant, caller.deadline).await?))
+    Ok(Json(
+        caller.authorize(Scope::Admin, None)?.tokens.create_token(&grant, caller.deadline).await?,
+    ))
 }
 
 /// Creates up to 4,000 tokens. The response is the only copy of their secrets.
@@ -53,7 +55,7 @@ async fn create_tokens(
 ) -> ApiResult<Json<CreatedTokenList>> {
     describe_grants(&note, batch.grants.iter());
     let control = caller.authorize(Scope::Admin, None)?;
-    let tokens = control.create_tokens(&batch.grants, caller.deadline).await?;
+    let tokens = control.tokens.create_tokens(&batch.grants, caller.deadline).await?;
     Ok(Json(CreatedTokenList { tokens }))
 }
 
@@ -65,7 +67,7 @@ async fn list_tokens(
     QueryString(query): QueryString<TokenQuery>,
 ) -> ApiResult<Json<TokenList>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.list_tokens(query.page.unwrap_or(0), caller.deadline).await?))
+    Ok(Json(control.tokens.list_tokens(query.page.unwrap_or(0), caller.deadline).await?))
 }
 
 /// Returns one page of the tokens with their hashes, for a backup.
@@ -76,7 +78,7 @@ async fn export_tokens(
     QueryString(query): QueryString<TokenQuery>,
 ) -> ApiResult<Json<StoredTokenPage>> {
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.export_tokens(query.page.unwrap_or(0), caller.deadline).await?))
+    Ok(Json(control.tokens.export_tokens(query.page.unwrap_or(0), caller.deadline).await?))
 }
 
 /// Adds one exported page of tokens to the existing ones.
@@ -89,7 +91,7 @@ async fn import_tokens(
 ) -> ApiResult<Json<()>> {
     describe_grants(&note, page.tokens.iter().map(|token| &token.grant));
     let control = caller.authorize(Scope::Admin, None)?;
-    Ok(Json(control.import_tokens(&page.tokens, caller.deadline).await?))
+    Ok(Json(control.tokens.import_tokens(&page.tokens, caller.deadline).await?))
 }
 
 /// Revokes a token and ends its open streams.
@@ -101,7 +103,7 @@ async fn revoke_token(
 ) -> ApiResult<Json<RevokedToken>> {
     let control = caller.authorize(Scope::Admin, None)?;
     let Committed { value: token, unconfirmed_members } =
-        control.revoke_token(&id, caller.deadline).await?;
+        control.tokens.revoke_token(&id, caller.deadline).await?;
     note.describe_action("", &token.grant.name);
     Ok(Json(RevokedToken { token, unconfirmed_members }))
 }

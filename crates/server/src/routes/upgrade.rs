@@ -17,7 +17,7 @@ pub fn create_router() -> ApiRouter {
 /// Returns the cluster version and each member's release.
 #[utoipa::path(get, path = paths::UPGRADE, responses((status = OK, body = UpgradeStatus)))]
 async fn get_upgrade_status(caller: Caller) -> ApiResult<Json<UpgradeStatus>> {
-    Ok(Json(caller.authorize(Scope::Read, None)?.get_upgrade_status().await?))
+    Ok(Json(caller.authorize(Scope::Read, None)?.upgrade.get_upgrade_status().await?))
 }
 
 /// Permits a waiting node to convert its disk of 0.5.0 or earlier. Any other node does nothing.
@@ -31,5 +31,5 @@ async fn start_upgrade(caller: Caller) -> ApiResult<Json<()>> {
 #[utoipa::path(put, path = paths::UPGRADE_FINALIZATION,
     responses((status = OK, body = UpgradeStatus)))]
 async fn finalize_upgrade(caller: Caller) -> ApiResult<Json<UpgradeStatus>> {
-    Ok(Json(caller.authorize(Scope::Admin, None)?.finalize_upgrade(caller.deadline).await?))
+    Ok(Json(caller.authorize(Scope::Admin, None)?.upgrade.finalize_upgrade(caller.deadline).await?))
 }

@@ -1,15 +1,17 @@
 //! Describes members, changes their mode and removes them, from any node. Only a member itself can
 //! gossip its mode.
 
+mod stop_check;
+
 use std::sync::Arc;
 
 use cellswarm_api::{MemberActivity, MemberInfo, MemberMode, MemberSelection, StopCheck};
-use cellswarm_membership::{Liveness, Member, Mode, PlacementMember, normalize_label};
+use cellswarm_membership::{Liveness, Member, Mode, normalize_label};
 use cellswarm_types::{CellError, ErrorCode, Priority, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::executable_hash::get_executable_hash;
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{CellDirectory, Deadline, PeerService, ServiceId, Swarm};
 
 pub fn describe_member(member: &Member) -> MemberInfo {
     let status = match (member.liveness, member.mode) {
@@ -58,7 +60,30 @@ impl PeerService for MemberMode {
     type Reply = ();
 }
 
-impl Control {
+/// Drains, removes and inspects members.
+pub struct MemberService {
+    swarm: Swarm,
+    directory: Arc<CellDirectory>,
+    start_time: std::time::Instant,
+}
+
+impl MemberService {
+    pub(crate) fn new(swarm: &Swarm, directory: &Arc<CellDirectory>) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            directory: directory.clone(),
+            start_time: std::time::Instant::now(),
+        })
+    }
+
+    pub(crate) fn start_member_services(self: &Arc<Self>) {
+        self.swarm.register_service(self, Self::handle_mode_change);
+        self.swarm.register_service(self, Self::handle_activity_query);
+        self.swarm.register_service(self, Self::handle_replica_removal);
+        self.swarm.register_service(self, Self::handle_vote_ability_query);
+        self.swarm.register_service(self, Self::handle_stop_check);
+    }
+
     /// Returns when the member has entered `mode`. Its cells move afterwards.
     pub async fn set_member_mode(
         &self,
@@ -66,11 +91,11 @@ impl Control {
         mode: MemberMode,
         deadline: Deadline,
     ) -> Result<(), CellError> {
-        let member = self.find_member(name)?;
+        let member = self.swarm.find_member(name)?;
         if mode == MemberMode::Decommissioning {
-            self.list_remaining_members(&[member.profile.replica])?;
+            self.swarm.list_remaining_members(&[member.profile.replica])?;
         }
-        self.call_service(member.profile.replica, &mode, Priority::Live, deadline).await
+        self.swarm.call_service(member.profile.replica, &mode, Priority::Live, deadline).await
     }
 
     pub async fn get_member_activity(
@@ -78,14 +103,15 @@ impl Control {
         name: &str,
         deadline: Deadline,
     ) -> Result<MemberActivity, CellError> {
-        let replica = self.find_member(name)?.profile.replica;
-        self.call_service(
-            replica,
-            &QueryActivity { name: name.to_owned() },
-            Priority::Live,
-            deadline,
-        )
-        .await
+        let replica = self.swarm.find_member(name)?.profile.replica;
+        self.swarm
+            .call_service(
+                replica,
+                &QueryActivity { name: name.to_owned() },
+                Priority::Live,
+                deadline,
+            )
+            .await
     }
 
     /// Returns the names of the selected members when their removal is durable on every other live
@@ -97,7 +123,7 @@ impl Control {
     ) -> Result<Vec<String>, CellError> {
         let selected = self.select_members(selection)?;
         let replicas: Vec<_> = selected.iter().map(|member| member.profile.replica).collect();
-        self.list_remaining_members(&replicas)?;
+        self.swarm.list_remaining_members(&replicas)?;
         let list_names = |is_included: fn(&Member) -> bool| -> Vec<String> {
             let included = selected.iter().filter(|member| is_included(member));
             included.map(|member| member.profile.name.clone()).collect()
@@ -124,13 +150,13 @@ impl Control {
             )));
         }
         // A removed node exits at once, so it could not answer the request that removes it.
-        if replicas.contains(&self.node.get_replica_id()) {
+        if replicas.contains(&self.swarm.node.get_replica_id()) {
             let message = "a node cannot remove itself; pass the --url of another node";
             return Err(ErrorCode::Unavailable.with_message(message));
         }
-        let mut others = Vec::clone(&self.get_members());
+        let mut others = Vec::clone(&self.swarm.get_members());
         others.retain(|other| other.is_alive() && !replicas.contains(&other.profile.replica));
-        self.call_members(&others, &RemoveReplicas(replicas), deadline).await?;
+        self.swarm.call_members(&others, &RemoveReplicas(replicas), deadline).await?;
         Ok(list_names(|_| true))
     }
 
@@ -141,7 +167,7 @@ impl Control {
             let labels = member.profile.power.as_ref().zip(power_domain.as_ref());
             labels.is_some_and(|(label, domain)| normalize_label(label) == normalize_label(domain))
         };
-        let mut members = Vec::clone(&self.get_members());
+        let mut members = Vec::clone(&self.swarm.get_members());
         members.retain(|member| nodes.contains(&member.profile.name) || is_in_domain(member));
         let is_unknown =
             |name: &&String| members.iter().all(|member| member.profile.name != **name);
@@ -156,38 +182,13 @@ impl Control {
         Ok(members)
     }
 
-    pub(crate) fn find_member(&self, name: &str) -> Result<Member, CellError> {
-        let is_named =
-            |member: &&Member| member.profile.name == name && member.mode != Mode::Removed;
-        self.get_members()
-            .iter()
-            .find(is_named)
-            .cloned()
-            .ok_or_else(|| create_unknown_member_error(name))
-    }
-
-    /// Returns the members in placement other than `leaving`. Fails if they cannot store a cell.
-    pub(crate) fn list_remaining_members(
-        &self,
-        leaving: &[ReplicaId],
-    ) -> Result<Vec<PlacementMember>, CellError> {
-        let (members, replica_count) = (self.get_members(), self.get_genesis()?.replica_count);
-        let remaining: Vec<_> = members
-            .iter()
-            .filter(|member| member.is_in_placement() && !leaving.contains(&member.profile.replica))
-            .map(|member| member.profile.to_placement_member())
-            .collect();
-        check_remaining_count(remaining.len(), replica_count)?;
-        Ok(remaining)
-    }
-
     pub(crate) async fn handle_activity_query(
         self: Arc<Self>,
         _caller: ReplicaId,
         request: QueryActivity,
     ) -> Result<MemberActivity, CellError> {
-        let Member { profile, incarnation, .. } = self.find_member(&request.name)?;
-        let statistics = self.node.get_statistics().await?.runtime.protocol;
+        let Member { profile, incarnation, .. } = self.swarm.find_member(&request.name)?;
+        let statistics = self.swarm.node.get_statistics().await?.runtime.protocol;
         Ok(MemberActivity {
             replica_id: profile.replica.to_string(),
             boot_count: incarnation.boot_count,
@@ -195,7 +196,7 @@ impl Control {
             executable_hash: get_executable_hash(),
             replica_count: statistics.replica_count + statistics.dormant_replica_count,
             hosted_cell_count: statistics.hosted_cell_count,
-            cluster_version: Some(self.node.get_versions().await?.cluster),
+            cluster_version: Some(self.swarm.node.get_versions().await?.cluster),
             uptime_ms: self.start_time.elapsed().as_millis() as u64,
         })
     }
@@ -205,7 +206,7 @@ impl Control {
         _caller: ReplicaId,
         RemoveReplicas(replicas): RemoveReplicas,
     ) -> Result<(), CellError> {
-        self.node.remove_replicas(replicas).await
+        self.swarm.node.remove_replicas(replicas).await
     }
 
     pub(crate) async fn handle_mode_change(
@@ -215,9 +216,9 @@ impl Control {
     ) -> Result<(), CellError> {
         tracing::info!(?mode, "an operator set the mode of this node");
         match mode {
-            MemberMode::Active => self.node.set_draining(false).await,
-            MemberMode::Draining => self.node.set_draining(true).await,
-            MemberMode::Decommissioning => self.node.decommission().await,
+            MemberMode::Active => self.swarm.node.set_draining(false).await,
+            MemberMode::Draining => self.swarm.node.set_draining(true).await,
+            MemberMode::Decommissioning => self.swarm.node.decommission().await,
         }
     }
 }

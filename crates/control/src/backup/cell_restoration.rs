@@ -7,9 +7,9 @@ use cellswarm_types::{
     StateRestoration,
 };
 
-use crate::{Control, Deadline};
+use crate::{BackupService, Deadline};
 
-impl Control {
+impl BackupService {
     pub async fn build_state_restoration(
         &self,
         cell: &CellName,
@@ -37,7 +37,7 @@ impl Control {
                 is_forced: query.force,
             })))
         };
-        self.query_catalog(deadline, build_operation).await
+        self.catalog.query_catalog(deadline, build_operation).await
     }
 }
 

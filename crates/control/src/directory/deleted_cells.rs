@@ -18,9 +18,9 @@ use cellswarm_types::{
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::listing::NameFilter;
+use crate::directory::listing::NameFilter;
 use crate::peer_service::MAX_CONCURRENT_MEMBER_CALLS;
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{CellDirectory, Deadline, PeerService, ServiceId};
 
 /// The wait for the last members, if one round of reads can replace their replies.
 const LAST_REPLY_TIMEOUT: Duration = Duration::from_millis(300);
@@ -74,7 +74,7 @@ impl ReportSummary {
     }
 }
 
-impl Control {
+impl CellDirectory {
     /// `names` must match `filter`, and be in the order of the listing.
     pub(crate) async fn find_deleted_cells(
         &self,
@@ -85,7 +85,7 @@ impl Control {
         let Some((first, last)) = names.first().zip(names.last()) else {
             return Ok(BTreeSet::new());
         };
-        let directory_count = self.get_genesis()?.directory_count;
+        let directory_count = self.swarm.get_genesis()?.directory_count;
         let positions = get_position(first, directory_count)..=get_position(last, directory_count);
         let survey = DeletionSurvey { filter: filter.clone(), positions };
         let ReportSummary { mut deleted_cells, undecided_cells, .. } =
@@ -94,8 +94,11 @@ impl Control {
         undecided_names.retain(|name| undecided_cells.contains(&name.id()));
         let reads = stream::iter(undecided_names).map(|name| async move {
             let cell = name.id();
-            let description: CellDescription =
-                self.submit_operation(name, Operation::Inspect, deadline).await?.decode_body()?;
+            let description: CellDescription = self
+                .swarm
+                .submit_operation(name, Operation::Inspect, deadline)
+                .await?
+                .decode_body()?;
             Ok::<_, CellError>(description.is_deleted.then_some(cell))
         });
         let mut results = reads.buffer_unordered(MAX_CONCURRENT_READS);
@@ -111,14 +114,14 @@ impl Control {
         survey: &DeletionSurvey,
         deadline: Deadline,
     ) -> Result<ReportSummary, CellError> {
-        let quorum_size = self.get_genesis()?.replica_count / 2 + 1;
-        let mut members = self.sample_live_peers(usize::MAX);
-        members.push(self.node.get_replica_id());
+        let quorum_size = self.swarm.get_genesis()?.replica_count / 2 + 1;
+        let mut members = self.swarm.sample_live_peers(usize::MAX);
+        members.push(self.swarm.node.get_replica_id());
         let (mut tally, mut missing_count, mut last_error) =
             (ReportSummary::default(), members.len(), None);
         let deadline = Deadline::after(deadline.get_remaining_time() * 3 / 4);
         let calls = stream::iter(members)
-            .map(|member| self.call_service(member, survey, Priority::Live, deadline));
+            .map(|member| self.swarm.call_service(member, survey, Priority::Live, deadline));
         let mut replies = calls.buffer_unordered(MAX_CONCURRENT_MEMBER_CALLS);
         loop {
             let reply = if missing_count < quorum_size
@@ -148,8 +151,8 @@ impl Control {
         _caller: ReplicaId,
         DeletionSurvey { filter, positions }: DeletionSurvey,
     ) -> Result<Vec<DeletionReport>, CellError> {
-        let directory_count = self.get_genesis()?.directory_count;
-        let reports = self.node.filter_replicas(move |replica| {
+        let directory_count = self.swarm.get_genesis()?.directory_count;
+        let reports = self.swarm.node.filter_replicas(move |replica| {
             let header = &replica.header;
             let is_selected = header.status.is_deleted()
                 && positions.contains(&get_position(&header.name, directory_count))
@@ -158,7 +161,7 @@ impl Control {
         });
         let reports = reports.await?;
         if !reports.is_empty() {
-            self.node.wait_for_sync().await?;
+            self.swarm.node.wait_for_sync().await?;
         }
         Ok(reports)
     }

@@ -17,7 +17,7 @@ use cellswarm_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{Deadline, MemberService, PeerService, ServiceId};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct QueryVoteAbility;
@@ -82,18 +82,18 @@ impl CheckStop {
     }
 }
 
-impl Control {
+impl MemberService {
     /// Fails unless every member that gossip reports alive answers.
     pub async fn check_stop(
         &self,
         names: &[String],
         deadline: Deadline,
     ) -> Result<StopCheck, CellError> {
-        let stopping = names.iter().map(|name| Ok(self.find_member(name)?.profile.replica));
+        let stopping = names.iter().map(|name| Ok(self.swarm.find_member(name)?.profile.replica));
         let stopping = stopping.collect::<Result<BTreeSet<_>, CellError>>()?;
-        let mut members = Vec::clone(&self.get_members());
+        let mut members = Vec::clone(&self.swarm.get_members());
         members.retain(|member| member.is_alive());
-        let abilities = self.call_members(&members, &QueryVoteAbility, deadline).await?;
+        let abilities = self.swarm.call_members(&members, &QueryVoteAbility, deadline).await?;
         let voting = abilities
             .into_iter()
             .filter_map(|(replica, can_vote)| can_vote.then_some(replica))
@@ -101,14 +101,14 @@ impl Control {
         let is_live = |replica| members.iter().any(|member| member.profile.replica == replica);
         let has_down_member = !stopping.iter().copied().all(is_live);
         let replies =
-            self.call_members(&members, &CheckStop { stopping, voting }, deadline).await?;
+            self.swarm.call_members(&members, &CheckStop { stopping, voting }, deadline).await?;
         let mut verdicts = BTreeMap::<CellId, Verdict>::new();
         for (cell, verdict) in replies.into_iter().flat_map(|(_, verdicts)| verdicts) {
             let greatest = verdicts.entry(cell).or_default();
             *greatest = verdict.max(*greatest);
         }
         if has_down_member {
-            let missing = self.find_missing_cells(&members, deadline).await?;
+            let missing = self.directory.find_missing_cells(&members, deadline).await?;
             for cell in missing.names.iter().map(CellName::id).chain(missing.without_majority) {
                 let verdict = verdicts.entry(cell).or_default();
                 (verdict.is_affected, verdict.is_blocking, verdict.is_lagging) = (true, true, true);
@@ -126,8 +126,8 @@ impl Control {
         _caller: ReplicaId,
         _request: QueryVoteAbility,
     ) -> Result<bool, CellError> {
-        let disk_health = self.node.get_statistics().await?.runtime.disk_health;
-        Ok(disk_health == DiskHealth::Healthy && self.node.is_disk_verified().await?)
+        let disk_health = self.swarm.node.get_statistics().await?.runtime.disk_health;
+        Ok(disk_health == DiskHealth::Healthy && self.swarm.node.is_disk_verified().await?)
     }
 
     pub(crate) async fn handle_stop_check(
@@ -135,7 +135,7 @@ impl Control {
         _caller: ReplicaId,
         request: CheckStop,
     ) -> Result<Vec<(CellId, Verdict)>, CellError> {
-        self.node.filter_replicas(move |replica| request.evaluate_replica(&replica)).await
+        self.swarm.node.filter_replicas(move |replica| request.evaluate_replica(&replica)).await
     }
 }
 

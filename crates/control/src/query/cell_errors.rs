@@ -17,7 +17,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::credential::CellLimits;
-use crate::{Control, Credential, Deadline, PeerService, ServiceId};
+use crate::{Credential, Deadline, PeerService, QueryService, ServiceId};
 
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 200;
@@ -105,13 +105,13 @@ fn parse_query(
     limits: CellLimits,
     now: UnixTime,
 ) -> Result<FailureQuery, CellError> {
-    let limit = crate::listing::parse_limit(query.limit, DEFAULT_LIMIT, MAX_LIMIT)?;
+    let limit = crate::directory::listing::parse_limit(query.limit, DEFAULT_LIMIT, MAX_LIMIT)?;
     let since = query.since.as_deref().map_or(Ok(0), |text| parse_past_time(text, now))?;
     let (order, after) = (query.order.unwrap_or_default(), query.after.unwrap_or_default());
     Ok(FailureQuery { since, type_name: query.type_name, limits, order, after, limit })
 }
 
-impl Control {
+impl QueryService {
     /// Returns one page of the cells that match `query` and that `credential` covers.
     pub async fn list_failing_cells(
         &self,
@@ -119,9 +119,9 @@ impl Control {
         credential: &Credential,
         deadline: Deadline,
     ) -> Result<FailingCellList, CellError> {
-        let now = self.node.read_clock().calendar.unix_ms;
+        let now = self.swarm.node.read_clock().calendar.unix_ms;
         let query = parse_query(query, credential.get_cell_limits(), now)?;
-        let _slot = crate::listing::acquire_listing_slot(deadline).await?;
+        let _slot = crate::directory::listing::acquire_listing_slot(deadline).await?;
         let phase_timeout = FAILOVER_TIMEOUT.min(deadline.get_remaining_time() / 3);
         let collection = self.collect_failures(&query, Deadline::after(phase_timeout));
         let report = deadline.run("finding the cells that have errors", collection).await?;
@@ -151,8 +151,8 @@ impl Control {
     /// Merges the reports of all nodes. Until `deadline`, repeats a query that is incomplete.
     async fn collect_failures(&self, query: &FailureQuery, deadline: Deadline) -> FailureReport {
         loop {
-            let reports = self.query_live_members(query).await;
-            let is_complete = self.find_missing_member(&reports).is_none();
+            let reports = self.swarm.query_live_members(query).await;
+            let is_complete = self.swarm.find_missing_member(&reports).is_none();
             let mut merged =
                 FailureReport { cells: BTreeMap::new(), omitted_count: 0, is_complete };
             for report in reports.into_values() {
@@ -175,7 +175,8 @@ impl Control {
         since: UnixTime,
         deadline: Deadline,
     ) -> Result<FailingCell, CellError> {
-        let response = self.submit_operation(name.clone(), Operation::Inspect, deadline).await?;
+        let response =
+            self.swarm.submit_operation(name.clone(), Operation::Inspect, deadline).await?;
         let CellDescription { mut errors, timers, .. } = response.decode_body()?;
         errors.retain(|record| {
             let mut failed_timers = timers.iter().filter(|timer| timer.error.is_some());
@@ -196,9 +197,9 @@ impl Control {
         query: FailureQuery,
     ) -> Result<FailureReport, CellError> {
         let (limit, live_peers) =
-            (query.limit, BTreeSet::from_iter(self.sample_live_peers(usize::MAX)));
+            (query.limit, BTreeSet::from_iter(self.swarm.sample_live_peers(usize::MAX)));
         // An inner `None` stands for a cell whose errors no node can report now.
-        let findings = self.node.filter_replicas(move |replica| {
+        let findings = self.swarm.node.filter_replicas(move |replica| {
             let header = &replica.header;
             if header.status.is_idle() || !query.matches_name(&header.name) {
                 return None;

@@ -9,7 +9,7 @@ use cellswarm_api::{CellListQuery, RemovedType, Route};
 use cellswarm_types::{CellError, DeploymentNumber, ErrorCode, validate_identifier};
 
 use crate::deployments::{History, format_deployment_key};
-use crate::{CatalogEntries, Control, Deadline, ROUTE_PREFIX};
+use crate::{CatalogEntries, Deadline, DeploymentService, ROUTE_PREFIX};
 
 /// Holds the module hashes of a type whose removal may still be undone, which keeps those modules.
 pub(crate) const PENDING_REMOVAL_PREFIX: &str = "pending-removal/";
@@ -37,7 +37,7 @@ fn require_no_routes(entries: &CatalogEntries, type_name: &str) -> Result<(), Ce
     }
 }
 
-impl Control {
+impl DeploymentService {
     /// Makes the checks of [`Self::remove_type`] without a change.
     pub async fn check_type_removal(
         &self,
@@ -45,7 +45,7 @@ impl Control {
         deadline: Deadline,
     ) -> Result<(), CellError> {
         validate_identifier("type name", type_name)?;
-        let catalog = self.refresh_catalog(deadline).await?;
+        let catalog = self.catalog.refresh_catalog(deadline).await?;
         catalog.entries.require_changeable_types()?;
         if get_removed_deployment(&catalog.entries, type_name) == 0 {
             catalog.get_current_deployment(type_name)?;
@@ -76,7 +76,8 @@ impl Control {
             }
             Ok((history, get_removed_deployment(entries, type_name)))
         };
-        let (history, last_deployment) = self.update_catalog(deadline, remove_history).await?.value;
+        let (history, last_deployment) =
+            self.catalog.update_catalog(deadline, remove_history).await?.value;
         // A call may have created a cell before its node learned of the removal.
         let check_result = self.require_no_cells(type_name, deadline).await;
         let end_removal = |entries: &mut CatalogEntries| {
@@ -94,7 +95,7 @@ impl Control {
             entries.remove(&pending_key);
             Ok(())
         };
-        self.update_catalog(deadline, end_removal).await?;
+        self.catalog.update_catalog(deadline, end_removal).await?;
         check_result?;
         tracing::info!(type_name, last_deployment, "removed a type");
         Ok(RemovedType { type_name: type_name.to_owned(), last_deployment })
@@ -102,7 +103,7 @@ impl Control {
 
     async fn require_no_cells(&self, type_name: &str, deadline: Deadline) -> Result<(), CellError> {
         let query = CellListQuery { type_name: Some(type_name.to_owned()), ..Default::default() };
-        match self.find_first_cell(query, deadline).await? {
+        match self.directory.find_first_cell(query, deadline).await? {
             None => Ok(()),
             Some(cell) => Err(ErrorCode::Conflict.with_message(format!(
                 "type \"{type_name}\" has cells, such as {cell}; delete them with \

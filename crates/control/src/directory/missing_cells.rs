@@ -13,7 +13,7 @@ use cellswarm_types::{
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Control, Deadline, PeerService, ServiceId};
+use crate::{CellDirectory, Deadline, PeerService, ServiceId};
 
 const MAX_CONCURRENT_DIRECTORY_READS: usize = 4;
 /// Every member receives this many candidates at most. Further ones count as missing unchecked.
@@ -70,19 +70,19 @@ fn has_majority(config: &Config, live: &BTreeSet<ReplicaId>) -> bool {
     config.members.iter().filter(|member| live.contains(member)).count() >= config.quorum_size()
 }
 
-impl Control {
+impl CellDirectory {
     /// Fails unless each of `live_members` answers.
     pub(crate) async fn find_missing_cells(
         &self,
         live_members: &[Member],
         deadline: Deadline,
     ) -> Result<MissingCells, CellError> {
-        let directory_count = self.get_genesis()?.directory_count;
+        let directory_count = self.swarm.get_genesis()?.directory_count;
         let request = QueryHeldCells {
             live: live_members.iter().map(|member| member.profile.replica).collect(),
         };
         let (mut majorities, mut directory_copies) = (BTreeMap::new(), BTreeMap::new());
-        for (holder, cells) in self.call_members(live_members, &request, deadline).await? {
+        for (holder, cells) in self.swarm.call_members(live_members, &request, deadline).await? {
             for HeldCell { cell, has_majority, recency } in cells {
                 *majorities.entry(cell).or_default() |= has_majority;
                 if let Some(recency) = recency {
@@ -106,7 +106,7 @@ impl Control {
             }
         }
         let read_directory = |(holder, request): (ReplicaId, FindUnheldCells)| async move {
-            self.call_service(holder, &request, Priority::Background, deadline).await
+            self.swarm.call_service(holder, &request, Priority::Background, deadline).await
         };
         let reads =
             stream::iter(reads).map(read_directory).buffered(MAX_CONCURRENT_DIRECTORY_READS);
@@ -131,7 +131,8 @@ impl Control {
         }
         let request = QueryStoredCells(candidates.iter().map(|(name, _)| name.id()).collect());
         let mut moved_cells = BTreeSet::new();
-        for (cell, stored) in self.query_live_members(&request).await.into_values().flatten() {
+        for (cell, stored) in self.swarm.query_live_members(&request).await.into_values().flatten()
+        {
             match stored {
                 StoredCell::Record(header) => {
                     *majorities.entry(cell).or_default() |= has_majority(&header.config, live);
@@ -153,8 +154,8 @@ impl Control {
         _caller: ReplicaId,
         QueryHeldCells { live }: QueryHeldCells,
     ) -> Result<Vec<HeldCell>, CellError> {
-        let local_replica = self.node.get_replica_id();
-        let cells = self.node.filter_replicas(move |replica| {
+        let local_replica = self.swarm.node.get_replica_id();
+        let cells = self.swarm.node.filter_replicas(move |replica| {
             let (name, config) = (&replica.header.name, &replica.header.config);
             let recency = (config.epoch, replica.header.accepted, replica.is_host);
             let first_live_member = config.members.iter().find(|member| live.contains(member));
@@ -172,7 +173,7 @@ impl Control {
         _caller: ReplicaId,
         FindUnheldCells { directory, held }: FindUnheldCells,
     ) -> Result<Vec<(CellName, Config)>, CellError> {
-        let value = self.node.load_value(directory).await?;
+        let value = self.swarm.node.load_value(directory).await?;
         Ok(list_directory_entries(&value).filter(|(name, _)| !held.contains(&name.id())).collect())
     }
 
@@ -181,6 +182,6 @@ impl Control {
         _caller: ReplicaId,
         QueryStoredCells(cells): QueryStoredCells,
     ) -> Result<Vec<(CellId, StoredCell)>, CellError> {
-        self.node.list_stored_cells(move |cell| cells.contains(&cell)).await
+        self.swarm.node.list_stored_cells(move |cell| cells.contains(&cell)).await
     }
 }

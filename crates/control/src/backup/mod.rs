@@ -12,6 +12,8 @@
 //! No cell is resumed before the catalog has an [`ImportRecord`]. From then on the nodes resume
 //! every cell, with or without the client. Otherwise a "start" could run, and its "stop" not.
 
+mod cell_restoration;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +31,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::deployments::History;
-use crate::{Catalog, CatalogEntries, Control, Deadline};
+use crate::{
+    Catalog, CatalogEntries, CatalogStore, CellDirectory, Deadline, DeploymentService, ModuleStore,
+    Swarm,
+};
 
 const RESTORE_KEY: &str = "restore";
 /// Holds a random number from the start of a restore until a later check has found no user cell.
@@ -128,14 +133,39 @@ impl Catalog {
     }
 }
 
-impl Control {
+/// Serves the steps of a backup and of a restore.
+pub struct BackupService {
+    swarm: Swarm,
+    catalog: Arc<CatalogStore>,
+    modules: Arc<ModuleStore>,
+    directory: Arc<CellDirectory>,
+    deployments: Arc<DeploymentService>,
+}
+
+impl BackupService {
+    pub(crate) fn new(
+        swarm: &Swarm,
+        catalog: &Arc<CatalogStore>,
+        modules: &Arc<ModuleStore>,
+        directory: &Arc<CellDirectory>,
+        deployments: &Arc<DeploymentService>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            swarm: swarm.clone(),
+            catalog: catalog.clone(),
+            modules: modules.clone(),
+            directory: directory.clone(),
+            deployments: deployments.clone(),
+        })
+    }
+
     /// Returns the number under which a new backup exports the cells. This changes nothing.
     pub async fn start_backup(&self, deadline: Deadline) -> Result<StartedBackup, CellError> {
-        let catalog = self.refresh_catalog(deadline).await?;
+        let catalog = self.catalog.refresh_catalog(deadline).await?;
         catalog.check_no_restore()?;
         let time_settings = crate::time::get_settings(&catalog.entries);
         Ok(StartedBackup {
-            backup: self.node.read_clock().swarm_time,
+            backup: self.swarm.node.read_clock().swarm_time,
             generation: self.read_directory_generation(deadline).await?,
             time_zone: time_settings.zone.to_string(),
             time_sources: time_settings.sources,
@@ -151,14 +181,14 @@ impl Control {
         number: Option<DeploymentNumber>,
         deadline: Deadline,
     ) -> Result<Bytes, CellError> {
-        let catalog = self.refresh_catalog(deadline).await?;
+        let catalog = self.catalog.refresh_catalog(deadline).await?;
         catalog.get_current_deployment(type_name)?;
         let mut deployments = catalog.list_type_deployments(type_name);
         let found = deployments.find(|info| number.is_none_or(|number| number == info.deployment));
         let deployment = found.ok_or_else(|| {
             ErrorCode::Conflict.with_message("a type was deployed during the backup; run it again")
         })?;
-        deadline.run("fetching the module", self.load_module(deployment)).await?
+        deadline.run("fetching the module", self.modules.load_module(deployment)).await?
     }
 
     /// Starts a restore, or returns the state of an unreported one of the same file.
@@ -173,14 +203,14 @@ impl Control {
                 request.generation
             )));
         }
-        let catalog = self.refresh_catalog(deadline).await?;
+        let catalog = self.catalog.refresh_catalog(deadline).await?;
         let mut obsolete_record = None;
         if !catalog.is_restoring() {
             let record = catalog.entries.get::<ImportRecord>(IMPORT_KEY);
             let is_repetition = record.as_ref().is_some_and(|record| {
                 record.state.checksum == request.checksum
                     && record.state.generation >= request.generation
-                    && !record.is_expired(self.node.read_clock().swarm_time)
+                    && !record.is_expired(self.swarm.node.read_clock().swarm_time)
             });
             match self.check_no_user_cells(deadline).await {
                 Ok(()) => obsolete_record = record,
@@ -194,7 +224,7 @@ impl Control {
             }
             Ok((claim_restore(entries, request)?, entries.get(PENDING_CHECK_KEY)))
         };
-        let (state, check_id) = self.update_catalog(deadline, claim).await?.value;
+        let (state, check_id) = self.catalog.update_catalog(deadline, claim).await?.value;
         if let Some(check_id) = check_id {
             self.open_imports(&state, check_id, deadline).await?;
         }
@@ -219,7 +249,7 @@ impl Control {
             }
             Ok(entries.require_open_imports().is_ok_and(|open_state| open_state == *state))
         };
-        if self.update_catalog(deadline, record_result).await?.value {
+        if self.catalog.update_catalog(deadline, record_result).await?.value {
             return Ok(());
         }
         check_result?;
@@ -253,8 +283,8 @@ impl Control {
                 source_time,
             })
         };
-        let settings = Box::new(self.query_catalog(deadline, read_settings).await?);
-        self.submit_operation(cell, Operation::Import { value, settings }, deadline).await
+        let settings = Box::new(self.catalog.query_catalog(deadline, read_settings).await?);
+        self.swarm.submit_operation(cell, Operation::Import { value, settings }, deadline).await
     }
 
     /// Deploys `module` under a number of at least `source_deployment`, and records that number for
@@ -268,11 +298,12 @@ impl Control {
         rollout: RestoredRollout,
         deadline: Deadline,
     ) -> Result<RestoredType, CellError> {
-        let described = self.check_deployment(type_name, module.clone(), true, deadline).await?;
+        let described =
+            self.deployments.check_deployment(type_name, module.clone(), true, deadline).await?;
         let (source_stable, canary) = rollout.canary.unzip();
         let candidate = DeploymentInfo {
             deployment: source_deployment,
-            deployed_at: self.format_time(),
+            deployed_at: self.deployments.format_time(),
             canary,
             equivalent_deployments: rollout.equivalent_deployments,
             ..described
@@ -281,8 +312,8 @@ impl Control {
             entries.require_open_imports()?;
             import_deployment(entries, candidate.clone(), source_stable)
         };
-        self.commit_deployment(module, None, &import, deadline).await?;
-        Ok(RestoredType { catalog_revision: self.get_catalog().revision })
+        self.deployments.commit_deployment(module, None, &import, deadline).await?;
+        Ok(RestoredType { catalog_revision: self.catalog.get_catalog().revision })
     }
 
     /// Records that every import of `state` has ended. Timers and sends may resume afterwards.
@@ -308,7 +339,7 @@ impl Control {
             entries.insert(IMPORT_KEY, &record);
             Ok(())
         };
-        self.update_catalog(deadline, record_outcome).await.map(drop)
+        self.catalog.update_catalog(deadline, record_outcome).await.map(drop)
     }
 
     /// Admits calls. The client has resumed every cell.
@@ -324,17 +355,18 @@ impl Control {
             }
             Ok(())
         };
-        self.update_catalog(deadline, remove_record).await.map(drop)
+        self.catalog.update_catalog(deadline, remove_record).await.map(drop)
     }
 
     /// Finishes each restore whose imports have ended, because its client may have stopped with
     /// only some cells resumed. The live members start in order of name.
     pub(crate) async fn finish_abandoned_restores(self: Arc<Self>) {
-        let mut catalog = self.watch_catalog();
+        let mut catalog = self.catalog.watch_catalog();
         while catalog.wait_for(|next| next.entries.get_suspended_import().is_some()).await.is_ok() {
             let start_time = Instant::now();
-            while let Some(record) = self.get_catalog().entries.get_suspended_import() {
-                let (members, replica) = (self.get_members(), self.node.get_replica_id());
+            while let Some(record) = self.catalog.get_catalog().entries.get_suspended_import() {
+                let (members, replica) =
+                    (self.swarm.get_members(), self.swarm.node.get_replica_id());
                 let earlier = members.iter().take_while(|member| member.profile.replica != replica);
                 let rank = earlier.filter(|member| member.is_alive()).count() as u32;
                 if start_time.elapsed() >= RESUME_INTERVAL + rank * RESUME_DELAY_PER_MEMBER
@@ -356,9 +388,9 @@ impl Control {
         let mut query = CellListQuery { include_deleted: Some(true), ..CellListQuery::default() };
         let mut failed_cells = Vec::new();
         loop {
-            let page = self.list_cells(&query, |_| true, create_deadline()).await?;
+            let page = self.directory.list_cells(&query, |_| true, create_deadline()).await?;
             // The cells of a later restore must stay suspended.
-            if !has_record(&self.refresh_catalog(create_deadline()).await?.entries) {
+            if !has_record(&self.catalog.refresh_catalog(create_deadline()).await?.entries) {
                 return Ok(());
             }
             let cells = page.cells.iter().map(|name| name.parse()).collect::<Result<_, _>>()?;
@@ -368,15 +400,18 @@ impl Control {
                 break;
             }
         }
-        while has_record(&self.get_catalog().entries) {
+        while has_record(&self.catalog.get_catalog().entries) {
             let admit_calls = |entries: &mut CatalogEntries| {
                 if has_record(entries) {
-                    entries.end_restore(failed_cells.is_empty(), self.node.read_clock().swarm_time);
+                    entries.end_restore(
+                        failed_cells.is_empty(),
+                        self.swarm.node.read_clock().swarm_time,
+                    );
                 }
                 Ok(())
             };
-            if failed_cells.is_empty() || self.get_catalog().is_restoring() {
-                self.update_catalog(create_deadline(), admit_calls).await?;
+            if failed_cells.is_empty() || self.catalog.get_catalog().is_restoring() {
+                self.catalog.update_catalog(create_deadline(), admit_calls).await?;
             }
             sleep(RESUME_INTERVAL).await;
             failed_cells = self.resume_cells(failed_cells).await;
@@ -388,7 +423,8 @@ impl Control {
     async fn resume_cells(&self, cells: Vec<CellName>) -> Vec<CellName> {
         let resume_cell = |cell: CellName| async move {
             let deadline = Deadline::after(RESUME_TIMEOUT);
-            let result = self.submit_operation(cell.clone(), Operation::Resume, deadline).await;
+            let result =
+                self.swarm.submit_operation(cell.clone(), Operation::Resume, deadline).await;
             // The directory can list a cell that was never created.
             result.is_err_and(|error| error.code != ErrorCode::UnknownCell).then_some(cell)
         };
@@ -398,11 +434,13 @@ impl Control {
 
     /// Makes the cells that are created later start in the restore's generation.
     async fn raise_restore_generation(&self, deadline: Deadline) -> Result<(), CellError> {
-        let catalog = self.refresh_catalog(deadline).await?;
+        let catalog = self.catalog.refresh_catalog(deadline).await?;
         if let Ok(RestoreState { generation, .. }) = catalog.entries.require_open_imports() {
-            let (operation, count) =
-                (Operation::RaiseGeneration { generation }, self.get_genesis()?.directory_count);
-            self.submit_to_directory(&operation, count, deadline).await?;
+            let (operation, count) = (
+                Operation::RaiseGeneration { generation },
+                self.swarm.get_genesis()?.directory_count,
+            );
+            self.swarm.submit_to_directory(&operation, count, deadline).await?;
         }
         Ok(())
     }
@@ -410,24 +448,28 @@ impl Control {
     /// `recover` can raise the generation of a directory cell and of no user cell.
     pub async fn read_directory_generation(&self, deadline: Deadline) -> Result<u64, CellError> {
         let read_version = |index| {
-            self.submit_operation(CellName::new_directory(index), Operation::GetVersion, deadline)
+            self.swarm.submit_operation(
+                CellName::new_directory(index),
+                Operation::GetVersion,
+                deadline,
+            )
         };
-        let reads = stream::iter(0..self.get_genesis()?.directory_count).map(read_version);
+        let reads = stream::iter(0..self.swarm.get_genesis()?.directory_count).map(read_version);
         let responses: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_CELLS).try_collect().await?;
         Ok(responses.iter().map(|response| get_generation(response.version)).max().unwrap_or(0))
     }
 
     async fn remove_restore_state(&self, deadline: Deadline) -> Result<(), CellError> {
         let remove_state = |entries: &mut CatalogEntries| {
-            entries.end_restore(true, self.node.read_clock().swarm_time);
+            entries.end_restore(true, self.swarm.node.read_clock().swarm_time);
             Ok(())
         };
-        self.update_catalog(deadline, remove_state).await.map(drop)
+        self.catalog.update_catalog(deadline, remove_state).await.map(drop)
     }
 
     async fn check_no_user_cells(&self, deadline: Deadline) -> Result<(), CellError> {
         let query = CellListQuery { include_deleted: Some(true), ..CellListQuery::default() };
-        match self.find_first_cell(query, deadline).await? {
+        match self.directory.find_first_cell(query, deadline).await? {
             None => Ok(()),
             Some(cell) => Err(ErrorCode::Conflict.with_message(format!(
                 "the swarm has user cells, such as {cell}; restore into a new swarm, or put chosen \

@@ -15,7 +15,7 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::{Control, Deadline};
+use crate::{CellDirectory, Deadline};
 
 const DEFAULT_LIMIT: u32 = 1_000;
 const MAX_LIMIT: u32 = 10_000;
@@ -109,7 +109,7 @@ fn parse_query(query: &CellListQuery) -> Result<(Cursor, usize), CellError> {
     Ok((cursor.unwrap_or_default(), limit))
 }
 
-impl Control {
+impl CellDirectory {
     /// Returns one page of the cells that match `query` and pass `is_visible`.
     /// A page may end at half of its limit. When half of the time has passed, it can be empty.
     pub async fn list_cells(
@@ -124,7 +124,7 @@ impl Control {
             type_name: query.type_name.clone(),
             lowercase_search: query.search.as_deref().map(str::to_lowercase),
         };
-        let genesis = self.get_genesis()?;
+        let genesis = self.swarm.get_genesis()?;
         let (swarm_id, directory_count) =
             (format!("{:016x}", genesis.swarm_id), genesis.directory_count);
         let reserved_time = deadline.get_remaining_time() / 2;
@@ -180,7 +180,7 @@ impl Control {
         skips_unavailable: bool,
         deadline: Deadline,
     ) -> Result<Vec<CellName>, CellError> {
-        let directory_count = self.get_genesis()?.directory_count;
+        let directory_count = self.swarm.get_genesis()?.directory_count;
         let reserved_time = deadline.get_remaining_time() / 2;
         let mut names = Vec::new();
         let mut read_count = if skips_unavailable { MAX_CONCURRENT_READS } else { 1 };
@@ -248,7 +248,7 @@ impl Control {
             let directory = CellName::new_directory(cursor.directory_index);
             let operation =
                 Operation::ListCells { after: cursor.after, limit: DIRECTORY_PAGE_LENGTH };
-            match self.submit_operation(directory, operation, deadline).await {
+            match self.swarm.submit_operation(directory, operation, deadline).await {
                 Err(error) if skips_unavailable && error.code.is_transient() => Ok(Vec::new()),
                 result => result?.decode_body(),
             }
