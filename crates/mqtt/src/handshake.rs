@@ -48,6 +48,9 @@ const BRIDGE_WILL_PREFIX: &str = "$SYS/broker/connection/";
 pub enum Refusal {
     Unencrypted,
     OverLimit,
+    OutOfMemory,
+    /// The node has just started, and leaves devices to those that start later.
+    InitialLimit,
 }
 
 struct ConnectError(ConnectAckReason, String);
@@ -208,6 +211,14 @@ fn validate_connect(connect: &Connect, refusal: Option<Refusal>) -> Result<(), C
         Some(Refusal::OverLimit) => (
             ConnectAckReason::ServerBusy,
             "this node has reached --max-connections; connect to another node",
+        ),
+        Some(Refusal::OutOfMemory) => (
+            ConnectAckReason::ServerBusy,
+            "this node has no memory for another connection; connect to another node",
+        ),
+        Some(Refusal::InitialLimit) => (
+            ConnectAckReason::ServerBusy,
+            "this node has just started, and has its share of devices; connect to another node",
         ),
         None if connect.auth_method.is_some() => {
             (ConnectAckReason::BadAuthenticationMethod, "send the token as the password")

@@ -47,6 +47,22 @@ pub async fn serve_mqtt(listener: TcpListener, state: Arc<ServerState>, allow_pl
     .await;
 }
 
+fn select_refusal(
+    admission: Admission,
+    is_at_initial_limit: bool,
+    has_free_slot: bool,
+) -> Option<Refusal> {
+    match admission {
+        Admission::Accepted if is_at_initial_limit => Some(Refusal::InitialLimit),
+        Admission::Accepted => None,
+        Admission::Unencrypted => Some(Refusal::Unencrypted),
+        Admission::OverLimit | Admission::UnderPressure if has_free_slot => {
+            Some(Refusal::OutOfMemory)
+        }
+        Admission::OverLimit | Admission::UnderPressure => Some(Refusal::OverLimit),
+    }
+}
+
 /// Serves one client, over TCP or WebSocket, until its connection ends, or refuses it.
 pub fn serve_mqtt_stream<S: ByteStream>(
     state: &ServerState,
@@ -54,16 +70,27 @@ pub fn serve_mqtt_stream<S: ByteStream>(
     admission: Admission,
 ) -> impl Future<Output = ()> + use<S> {
     let is_at_limit = state.initial_limit.is_reached(&state.control);
-    let refusal = match admission {
-        Admission::Accepted if is_at_limit => Some(Refusal::OverLimit),
-        Admission::Accepted => None,
-        Admission::Unencrypted => Some(Refusal::Unencrypted),
-        Admission::OverLimit | Admission::UnderPressure => Some(Refusal::OverLimit),
-    };
-    let charge = state.initial_limit.connections.charge_amount(refusal.is_none().into());
     let limit = &state.connection_limit;
+    let has_free_slot = limit.count_connections() < limit.max_connections;
+    let refusal = select_refusal(admission, is_at_limit, has_free_slot);
+    let charge = state.initial_limit.connections.charge_amount(refusal.is_none().into());
     let delay = (is_at_limit && limit.count_connections() < limit.max_connections / 4)
         .then(|| Box::pin(tokio::time::sleep(REFUSAL_DELAY)));
     let connection = state.mqtt.clone().serve_connection(stream, refusal);
     OptionFuture::from(delay).then(|_| connection).map(|()| drop(charge))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_names_max_connections_only_without_a_free_slot() {
+        for admission in [Admission::OverLimit, Admission::UnderPressure] {
+            assert!(matches!(select_refusal(admission, false, true), Some(Refusal::OutOfMemory)));
+            assert!(matches!(select_refusal(admission, false, false), Some(Refusal::OverLimit)));
+        }
+        let refusal = select_refusal(Admission::Accepted, true, true);
+        assert!(matches!(refusal, Some(Refusal::InitialLimit)));
+    }
 }
