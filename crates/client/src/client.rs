@@ -52,6 +52,11 @@ impl Client {
         Self { sender: Sender::new(self.sender.capacity), ..self.clone() }
     }
 
+    /// Closes each binary connection after its last request. Later requests open new ones.
+    pub fn close_connections(&self) {
+        self.dispatcher.router.close_connections();
+    }
+
     pub fn get_statistics(&self) -> ClientStatistics {
         ClientStatistics {
             hedge_count: self.dispatcher.hedge_count.load(Ordering::Relaxed),

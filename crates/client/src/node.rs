@@ -69,6 +69,10 @@ impl Node {
         }
     }
 
+    pub fn close_connection(&self) {
+        self.pipeline.lock().take();
+    }
+
     pub fn is_connecting(&self) -> bool {
         self.pipeline.lock().as_ref().is_some_and(|pipeline| !pipeline.is_connected())
     }

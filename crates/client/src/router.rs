@@ -128,6 +128,12 @@ impl Router {
     }
 
     /// Members are addressed with the scheme of the first configured URL.
+    pub fn close_connections(&self) {
+        let table = self.table.lock();
+        let nodes = self.configured_nodes.iter().chain(&table.nodes).chain(table.members.values());
+        nodes.for_each(|node| node.close_connection());
+    }
+
     fn parse_member(&self, member: &MemberInfo) -> Option<(ReplicaId, Arc<Node>)> {
         let replica = parse_replica_id(member)?;
         let (scheme, _) = self.configured_nodes[0].endpoint.url.split_once("://")?;

@@ -26,7 +26,7 @@ pub struct LoadGenerator {
 enum Command {
     CreateCells(Arc<AtomicU64>, oneshot::Sender<Result<()>>),
     ReadInitialCounters(oneshot::Sender<Result<()>>),
-    ReplayWrites(Phase, Arc<AtomicU64>, oneshot::Sender<Result<()>>),
+    ReplayWrites(Phase, Option<Instant>, Arc<AtomicU64>, oneshot::Sender<Result<()>>),
     RunPhase(Phase, Instant, Option<Arc<dyn AnswerObserver>>, oneshot::Sender<Measurements>),
     VerifyCounters(oneshot::Sender<Verification>),
 }
@@ -78,10 +78,17 @@ impl LoadGenerator {
     }
 
     /// Sends the writes of `phase` as fast as the target answers, and adds their number to
-    /// `sent_count`. Their answers are checked, not timed.
-    pub async fn replay_writes(&self, phase: Phase, sent_count: &Arc<AtomicU64>) -> Result<()> {
-        let results = self
-            .broadcast_command(|sender| Command::ReplayWrites(phase, sent_count.clone(), sender));
+    /// `sent_count`. Their answers are checked, not timed. None starts after `time_limit`.
+    pub async fn replay_writes(
+        &self,
+        phase: Phase,
+        time_limit: Option<Duration>,
+        sent_count: &Arc<AtomicU64>,
+    ) -> Result<()> {
+        let end_time = time_limit.map(|limit| Instant::now() + limit);
+        let results = self.broadcast_command(|sender| {
+            Command::ReplayWrites(phase, end_time, sent_count.clone(), sender)
+        });
         results.await?.into_iter().collect()
     }
 
@@ -159,8 +166,9 @@ async fn serve_commands(
             Command::ReadInitialCounters(sender) => {
                 let _ = sender.send(worker.read_initial_counters().await);
             }
-            Command::ReplayWrites(phase, sent_count, sender) => {
-                let _ = sender.send(worker.replay_writes(&mut sampler, phase, &sent_count).await);
+            Command::ReplayWrites(phase, end_time, sent_count, sender) => {
+                let _ = sender
+                    .send(worker.replay_writes(&mut sampler, phase, end_time, &sent_count).await);
             }
             Command::RunPhase(phase, start_time, observer, sender) => {
                 let _ =

@@ -10,6 +10,7 @@ mod device_path;
 mod generator;
 mod ledger;
 mod recorder;
+mod replay_pacer;
 mod report;
 mod search;
 mod swarm_target;

@@ -27,6 +27,11 @@ pub struct Answer {
 /// Every thread of a generator calls it.
 pub trait AnswerObserver: Send + Sync {
     fn record_answer(&self, answer: &Answer);
+
+    /// True if the phase must end now.
+    fn is_stopped(&self) -> bool {
+        false
+    }
 }
 
 /// The measurements of one interval of the time series.

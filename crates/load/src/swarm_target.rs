@@ -140,6 +140,10 @@ impl<M: CounterMethods> Target for SwarmTarget<M> {
         }
     }
 
+    fn close_connections(&self) {
+        self.senders[0].close_connections();
+    }
+
     fn list_statistics(&self) -> Vec<(&'static str, u64)> {
         let statistics = self.senders[0].get_statistics();
         vec![("hedges", statistics.hedge_count), ("retries", statistics.retry_count)]

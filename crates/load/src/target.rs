@@ -15,6 +15,12 @@ pub trait Target: 'static {
         self.read_counter(cell_number)
     }
 
+    /// Follows the last `create_cell` or `open_cell`.
+    fn finish_setup(&self) {}
+
+    /// Closes the connections, which the next request opens again.
+    fn close_connections(&self) {}
+
     /// Returns the index of the address through which the sender's next write goes, if it is known.
     fn get_ingress_index(&self, _cell_number: u64, _sender_index: usize) -> Option<usize> {
         None

@@ -10,11 +10,12 @@ use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::arrivals::{Action, Arrival, ArrivalSampler, list_thread_cells};
 use crate::ledger::{Ledger, Violation};
 use crate::recorder::{AnswerObserver, Measurements, Recorder, SentMessage};
+use crate::replay_pacer::{BACKLOG_DELAY, ReplayPacer};
 use crate::{Failure, Phase, Target, Verification, Workload};
 
 /// Bounds the generator's memory. A message beyond it is not sent, and counts as an error.
@@ -26,6 +27,8 @@ const MAX_ARRIVALS_PER_YIELD: usize = 24;
 /// How long an unknown outcome, a creation or a final read is retried.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A stopped phase waits for the first answer or error of each message, and not for its retries.
+const STOPPED_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Worker<T> {
@@ -81,12 +84,13 @@ impl<T: Target> Worker<T> {
         self.initialize_ledgers(self.read_concurrency, open_cell).await
     }
 
-    /// Sends the writes that `phase` would, each as soon as an earlier one has its answer.
+    /// Sends the writes that `phase` would, as fast as the target answers, until `end_time`.
     /// Fails if none succeeds for `RETRY_TIMEOUT`.
     pub async fn replay_writes(
         &self,
         sampler: &mut ArrivalSampler,
         phase: Phase,
+        end_time: Option<Instant>,
         sent_count: &AtomicU64,
     ) -> Result<()> {
         let deadline = std::cell::Cell::new(Instant::now() + RETRY_TIMEOUT);
@@ -105,8 +109,23 @@ impl<T: Target> Worker<T> {
             self.record_check(cell_index, result);
             anyhow::Ok(())
         };
-        let arrivals = stream::iter(sampler.generate_arrivals(phase));
-        arrivals.map(Ok).try_for_each_concurrent(self.read_concurrency, send_write).await
+        let pacer = RefCell::new(ReplayPacer::new(Instant::now()));
+        let send_paced_write = async |arrival: Arrival| {
+            let send_time = pacer.borrow_mut().schedule_write(Instant::now(), arrival.offset);
+            if send_time > Instant::now() {
+                sleep_until(send_time).await;
+            }
+            let mut write = std::pin::pin!(send_write(arrival));
+            if let Ok(result) = timeout(BACKLOG_DELAY, &mut write).await {
+                return result;
+            }
+            pacer.borrow_mut().record_delayed_write();
+            write.await
+        };
+        let arrivals = sampler.generate_arrivals(phase);
+        let arrivals = arrivals.take_while(|_| end_time.is_none_or(|time| Instant::now() < time));
+        let arrivals = stream::iter(arrivals).map(Ok);
+        arrivals.try_for_each_concurrent(self.read_concurrency, send_paced_write).await
     }
 
     async fn initialize_ledgers(
@@ -121,9 +140,11 @@ impl<T: Target> Worker<T> {
             ledger.replace(Ledger::new(
                 result.with_context(|| format!("cannot set up cell {cell_number}"))?,
             ));
-            Ok(())
+            anyhow::Ok(())
         };
-        cells.try_for_each_concurrent(concurrency, initialize_ledger).await
+        cells.try_for_each_concurrent(concurrency, initialize_ledger).await?;
+        self.target.finish_setup();
+        Ok(())
     }
 
     /// Sends traffic from `start_time`, and waits for every answer and every resolution.
@@ -135,10 +156,11 @@ impl<T: Target> Worker<T> {
         observer: Option<Arc<dyn AnswerObserver>>,
     ) -> Measurements {
         let initial_statistics = self.target.list_statistics();
-        let recorder =
-            Recorder::new(phase, start_time + phase.warm_up, self.cell_numbers.len(), observer);
+        let is_stopped = || observer.as_ref().is_some_and(|observer| observer.is_stopped());
+        let (measurement_time, cell_count) = (start_time + phase.warm_up, self.cell_numbers.len());
+        let recorder = Recorder::new(phase, measurement_time, cell_count, observer.clone());
         let recorder = Rc::new(RefCell::new(recorder));
-        let arrivals = sampler.generate_arrivals(phase);
+        let arrivals = sampler.generate_arrivals(phase).take_while(|_| !is_stopped());
         for (index, Arrival { offset, cell_index, action }) in arrivals.enumerate() {
             let scheduled_time = start_time + offset;
             if scheduled_time > Instant::now() {
@@ -157,7 +179,10 @@ impl<T: Target> Worker<T> {
             let sent = SentMessage { cell_index, cell_number, ingress_index, scheduled_time };
             self.spawn_message(TimedMessage { recorder: recorder.clone(), sent }, action);
         }
-        while Rc::strong_count(&recorder) > 1 {
+        let drain_time = Instant::now();
+        while Rc::strong_count(&recorder) > 1
+            && !(is_stopped() && drain_time.elapsed() > STOPPED_DRAIN_TIMEOUT)
+        {
             sleep(DRAIN_POLL_INTERVAL).await;
         }
         self.target.wait_for_effects().await;

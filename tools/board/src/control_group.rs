@@ -166,6 +166,19 @@ impl ControlGroup {
                     .map(|count| count * f64::from(CPU_PERIOD_US) / 1e6),
             ),
             ("page_cache_bytes", read_number("memory.stat", select_by_version("cache ", "file "))),
+            ("dirty_bytes", read_number("memory.stat", select_by_version("dirty ", "file_dirty "))),
+            (
+                "writeback_bytes",
+                read_number("memory.stat", select_by_version("writeback ", "file_writeback ")),
+            ),
+            ("anonymous_bytes", read_number("memory.stat", select_by_version("rss ", "anon "))),
+            (
+                "kernel_memory_bytes",
+                select_by_version(
+                    read_number("memory.kmem.usage_in_bytes", ""),
+                    read_number("memory.stat", "kernel "),
+                ),
+            ),
             ("memory_limit_bytes", read_number(get_memory_setting(0).0, "")),
         ];
         metrics.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()

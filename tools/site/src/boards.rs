@@ -26,6 +26,7 @@ use crate::scenario::{Scenario, format_board_name};
 
 pub const MEMORY_LIMIT_BYTES: u64 = 64 << 20;
 const SLOW_DISK_LIBRARY: &str = "libcellswarm_slow_disk.so";
+const KERNEL_LOG_NAME: &str = "kernel.log";
 const PAGE_BYTES: usize = 4096;
 /// The time in which a killed node ends its last file operation.
 const EXIT_DELAY: Duration = Duration::from_millis(100);
@@ -65,6 +66,9 @@ pub struct Hardware {
 pub struct Boards {
     boards: BTreeMap<usize, Board>,
     pub process_ids: ProcessIds,
+    /// The nodes that had exited by themselves when a fault was to stop them.
+    earlier_crashes: Vec<String>,
+    log_directory: PathBuf,
 }
 
 pub fn format_board_url(index: usize) -> String {
@@ -135,7 +139,12 @@ impl Boards {
             BoardLimits { memory_bytes: MEMORY_LIMIT_BYTES, core_count: scenario.cores_per_board };
         ControlGroup::create(scenario.count_final_boards(), limits)?.verify_cpu_quota()?;
         std::fs::create_dir_all(paths.log_directory)?;
-        let mut boards = Self { boards: BTreeMap::new(), process_ids: ProcessIds::default() };
+        let mut boards = Self {
+            boards: BTreeMap::new(),
+            process_ids: ProcessIds::default(),
+            earlier_crashes: Vec::new(),
+            log_directory: paths.log_directory.into(),
+        };
         for (&index, namespace) in &network.boards {
             let control_group = ControlGroup::create(index, limits)?;
             let log_name = format!("{}.log", format_board_name(index));
@@ -180,8 +189,10 @@ impl Boards {
             return Ok(());
         };
         if self.process_ids.lock().remove(&index).is_some() {
-            let status = child.try_wait()?;
-            ensure!(status.is_none(), "board {index} has exited by itself ({status:?})");
+            if let Some(status) = child.try_wait()? {
+                self.earlier_crashes.push(format!("board {index} exited ({status})"));
+                return Ok(());
+            }
             kill_process(Pid::from_child(child), signal)?;
             if let Some(directory) = card_directory.clone().filter(|_| signal == Signal::KILL) {
                 std::thread::spawn(move || {
@@ -205,9 +216,10 @@ impl Boards {
         Ok(())
     }
 
-    /// Describes each node that has exited by itself, and each out-of-memory kill.
+    /// Describes each node that has exited by itself, and each out-of-memory kill. After a crash,
+    /// saves the kernel's log, whose report of a kill has the cgroup's `memory.stat`.
     pub fn list_crashes(&mut self) -> Result<Vec<String>> {
-        let mut crashes = Vec::new();
+        let mut crashes = self.earlier_crashes.clone();
         for (index, board) in &mut self.boards {
             if self.process_ids.lock().contains_key(index)
                 && let Some(child) = &mut board.child
@@ -218,6 +230,10 @@ impl Boards {
             if board.hardware.control_group.count_oom_kills()? > 0 {
                 crashes.push(format!("board {index} ran out of memory"));
             }
+        }
+        if !crashes.is_empty() {
+            let log_file = File::create(self.log_directory.join(KERNEL_LOG_NAME))?;
+            Command::new("dmesg").stdout(log_file).status().context("cannot run dmesg")?;
         }
         Ok(crashes)
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellswarm_board::NetworkLayout;
 use cellswarm_load::{Answer, AnswerObserver};
@@ -106,6 +107,8 @@ pub struct LatenessRecorder {
     degradations: Vec<Vec<(usize, Range<f64>)>>,
     timeline: Arc<Timeline>,
     pub recording: Mutex<Recording>,
+    /// Ends the load early.
+    pub is_stopped: AtomicBool,
 }
 
 impl LatenessRecorder {
@@ -134,6 +137,7 @@ impl LatenessRecorder {
             exempt_periods: list_exempt_periods(scenario),
             timeline,
             recording: Mutex::default(),
+            is_stopped: AtomicBool::new(false),
         })
     }
 
@@ -147,6 +151,10 @@ impl LatenessRecorder {
 }
 
 impl AnswerObserver for LatenessRecorder {
+    fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Relaxed)
+    }
+
     fn record_answer(&self, answer: &Answer) {
         let seconds = self.start_seconds + answer.scheduled_offset.as_secs_f64();
         let counts = Counts { message_count: 1, late_count: answer.is_late.into() };

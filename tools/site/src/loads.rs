@@ -233,6 +233,7 @@ impl LoadRunner {
         scenario: &Scenario,
         config: &ClientConfig,
         duration: Duration,
+        time_limit: Option<Duration>,
         sent_count: &Arc<AtomicU64>,
     ) -> Result<()> {
         let load = &scenario.loads[self.load_index];
@@ -247,7 +248,7 @@ impl LoadRunner {
             _ => start_generator(load, workload, config, || SensorMethods(methods)),
         }?;
         generator.read_initial_counters().await?;
-        generator.replay_writes(Phase::new(self.rate, duration), sent_count).await?;
+        generator.replay_writes(Phase::new(self.rate, duration), time_limit, sent_count).await?;
         generator.verify_counters().await?.ensure_passed()
     }
 

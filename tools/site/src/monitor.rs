@@ -23,7 +23,11 @@ use crate::swarm::create_board_client;
 use crate::time_table::THREAD_PREFIX;
 
 /// The metrics for which a sample also has `max_NAME`, the highest value of any node.
-const MAXIMUM_METRICS: [&str; 7] = [
+const MAXIMUM_METRICS: [&str; 11] = [
+    "anonymous_bytes",
+    "dirty_bytes",
+    "writeback_bytes",
+    "kernel_memory_bytes",
     "memory_limit_bytes",
     "executable_bytes",
     "resident_bytes",

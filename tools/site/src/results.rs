@@ -46,6 +46,8 @@ pub struct Results {
     pub creation_seconds: f64,
     /// The seconds of load that the disks had received at time 0.
     pub disk_age_seconds: f64,
+    /// The scenario time at which SIGINT or SIGTERM ended the traffic.
+    pub interruption_seconds: Option<f64>,
     pub lateness: Lateness,
     /// One per load of the scenario.
     pub loads: Vec<LoadResult>,
@@ -193,27 +195,44 @@ impl Results {
         Ok(std::fs::write(directory.join(RESULTS_FILE_NAME), serde_json::to_vec(self)?)?)
     }
 
-    /// Fails unless `parts` has exactly one entry for each machine of one run.
+    /// Fails unless `parts` are from different machines of one run. A missing machine counts as a crash.
     pub fn merge(mut parts: Vec<Self>) -> Result<Self> {
         parts.sort_by_key(|part| part.machine_index);
         let indices: Vec<_> = parts.iter().map(|part| part.machine_index).collect();
         let mut parts = parts.into_iter();
         let mut total = parts.next().context("there are no results")?;
         ensure!(
-            indices.iter().copied().eq(0..total.machine_count),
-            "the results are from the machines {indices:?}, but the run had {}",
-            total.machine_count
+            indices.is_sorted_by(|left, right| left < right),
+            "the results are from the machines {indices:?}, but each must occur once"
         );
         for part in parts {
             ensure!(
                 part.scenario == total.scenario
                     && part.start_unix_seconds == total.start_unix_seconds,
-                "the results of machine {} are from another run than those of machine 0",
-                part.machine_index
+                "the results of machine {} are from another run than those of machine {}",
+                part.machine_index,
+                total.machine_index
             );
             total.add_machine(part);
         }
+        for index in (0..total.machine_count).filter(|index| !indices.contains(index)) {
+            total.machines.insert(index.min(total.machines.len()), MachineResult::default());
+            total.crashes.push(format!("machine {index} has no results"));
+        }
+        if let Some(seconds) = total.interruption_seconds {
+            total.truncate_scenario(seconds);
+        }
         Ok(total)
+    }
+
+    fn truncate_scenario(&mut self, end_seconds: f64) {
+        let scenario = &mut self.scenario;
+        scenario.duration_seconds = end_seconds;
+        let faults = std::mem::take(&mut scenario.faults).into_iter();
+        let faults = faults.zip(std::mem::take(&mut self.recoveries));
+        (scenario.faults, self.recoveries) =
+            faults.filter(|(fault, _)| fault.start_seconds < end_seconds).unzip();
+        self.verification.problems.insert(0, format!("the run was interrupted at {end_seconds} s"));
     }
 
     fn add_machine(&mut self, other: Self) {
@@ -237,6 +256,9 @@ impl Results {
             other_samples.remove(time).map(|other| merge_metrics(metrics, other)).is_some()
         });
         self.creation_seconds = self.creation_seconds.max(other.creation_seconds);
+        self.disk_age_seconds = self.disk_age_seconds.min(other.disk_age_seconds);
+        let interruptions = self.interruption_seconds.into_iter().chain(other.interruption_seconds);
+        self.interruption_seconds = interruptions.reduce(f64::min);
         self.verification = std::mem::take(&mut self.verification).merge(other.verification);
         self.degraded_cell_count += other.degraded_cell_count;
         self.repair_seconds =

@@ -13,6 +13,7 @@ use cellswarm_client::ClientConfig;
 use cellswarm_launcher::{SwarmSetup, wait_for_termination};
 use cellswarm_load::{PublishTrace, Verification};
 use futures_util::future::try_join_all;
+use tokio_util::sync::CancellationToken;
 
 use crate::boards::{
     Boards, Hardware, NodePaths, ProcessIds, copy_executable, set_limits_lifted, verify_card,
@@ -27,7 +28,7 @@ use crate::faults::{
 use crate::lateness::Counts;
 use crate::loads::{LoadRunner, WARM_UP};
 use crate::monitor::{Monitor, to_unix_seconds};
-use crate::results::{LoadResult, Results, UNAPPLIED_WRITES};
+use crate::results::{LoadResult, Recovery, Results, UNAPPLIED_WRITES};
 use crate::scenario::{LoadRole, Scenario};
 use crate::swarm::initialize_swarm;
 use crate::sweep::CellSweeper;
@@ -54,6 +55,9 @@ pub struct RunOptions {
     /// Keep the disks directly in --disk-dir, and start from those that an earlier run left there
     #[arg(long)]
     reuse_disks: bool,
+    /// End the aging of the disks after this time. The report states the age that they have reached
+    #[arg(long, value_name = "SECONDS")]
+    max_aging_seconds: Option<u64>,
     /// The TCP tunnel endpoint of every machine, in the same order on each
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve_address)]
     #[arg(requires_all = ["machine_index", "key_file"])]
@@ -96,16 +100,27 @@ pub fn run_scenario(options: &RunOptions, output_directory: &Path) -> Result<Res
         None => std::env::current_exe()?.with_file_name("cellswarm"),
     };
     network.client.move_current_thread()?;
-    let site =
-        Site { options, binary, scenario, faults, degradations, network, uplinks, launch_time };
+    let site = Site {
+        options,
+        binary,
+        scenario,
+        faults,
+        degradations,
+        network,
+        uplinks,
+        launch_time,
+        interruption: CancellationToken::new(),
+    };
     site.print_progress(&format!("created {} boards", site.network.boards.len()));
-    let results = tokio::runtime::Runtime::new()?.block_on(async {
-        tokio::select! {
-            results = site.run_nodes(output_directory) => results,
-            _ = wait_for_termination() => bail!("the run was interrupted"),
-        }
-    })?;
-    Ok(Results { link, card, uplink_mbit, ..results })
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let interruption = site.interruption.clone();
+        tokio::spawn(async move {
+            _ = wait_for_termination().await;
+            interruption.cancel();
+        });
+        let probes = Results { link, card, uplink_mbit, ..Results::default() };
+        site.run_nodes(probes, output_directory).await
+    })
 }
 
 /// Returns the uplinks' counters and their measured rate, if the scenario has uplinks.
@@ -136,6 +151,8 @@ struct Site<'a> {
     network: Network,
     uplinks: Option<Arc<UplinkCounters>>,
     launch_time: Instant,
+    /// Cancelled by SIGINT or SIGTERM.
+    interruption: CancellationToken,
 }
 
 /// The clients of a swarm whose cells exist.
@@ -154,7 +171,17 @@ impl Site<'_> {
         eprintln!("[{:5.1} s] {message}", self.launch_time.elapsed().as_secs_f64());
     }
 
-    async fn run_nodes(&self, output_directory: &Path) -> Result<Results> {
+    async fn run_until_interrupted<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        self.interruption.run_until_cancelled(future).await.context("the run was interrupted")?
+    }
+
+    /// Returns the default if the run is interrupted first.
+    async fn run_timed_task<T: Default>(&self, task: impl Future<Output = Result<T>>) -> Result<T> {
+        self.interruption.run_until_cancelled(task).await.unwrap_or_else(|| Ok(T::default()))
+    }
+
+    /// `probes` has the measurements of the links and the card.
+    async fn run_nodes(&self, probes: Results, output_directory: &Path) -> Result<Results> {
         let RunOptions { disk_dir, reuse_disks, .. } = self.options;
         let temporary_directory = tempfile::TempDir::with_prefix_in("cellswarm-site-", disk_dir)
             .context("--disk-dir must be a writable directory")?;
@@ -175,8 +202,10 @@ impl Site<'_> {
             SwarmSetup { binary: paths.binary, key_file: paths.key_file }.create_key_file().await?;
         }
         let mut boards = Boards::start(&self.scenario, &self.network, &paths)?;
+        let preparation =
+            self.prepare_clients(&paths, boards.process_ids.clone(), boards.list_hardware());
         let clients = tokio::select! {
-            clients = self.prepare_clients(&paths, boards.process_ids.clone(), boards.list_hardware()) => clients?,
+            clients = self.run_until_interrupted(preparation) => clients?,
             crashes = wait_for_crashes(&mut boards) => {
                 bail!("{}; see {}", crashes?.join(", "), paths.log_directory.display())
             }
@@ -186,7 +215,7 @@ impl Site<'_> {
             clients.monitor.start_charging_executable();
         }
         let mut results = tokio::select! {
-            results = self.measure_scenario(&clients, &mut boards) => results?,
+            results = self.measure_scenario(&clients, &mut boards, probes) => results?,
             never = self.print_traffic(&clients.runners) => match never {},
         };
         let tunnel = self
@@ -204,9 +233,10 @@ impl Site<'_> {
                 .for_each(|event| event.3 = tunnel.convert_time(event.3));
         }
         results.machines = vec![results.describe_machine(tunnel)];
-        write_disk_age(data_directory, results.disk_age_seconds + self.scenario.duration_seconds)?;
+        let run_seconds = results.interruption_seconds.unwrap_or(self.scenario.duration_seconds);
+        write_disk_age(data_directory, results.disk_age_seconds + run_seconds)?;
         self.report_unverified_results(&results, output_directory)?;
-        self.verify_cells(&clients, &mut boards, results).await
+        self.run_until_interrupted(self.verify_cells(&clients, &mut boards, results)).await
     }
 
     async fn prepare_clients(
@@ -285,14 +315,16 @@ impl Site<'_> {
             }
             write_disk_age(data_directory, 0.0)?;
         }
-        let age_seconds = stored_age.unwrap_or_default();
+        let mut age_seconds = stored_age.unwrap_or_default();
         let missing_seconds = (self.scenario.disk_age_seconds - age_seconds).max(0.0);
         if missing_seconds > 0.0 {
             let (duration, sent_count) =
                 (Duration::from_secs_f64(missing_seconds), Arc::<AtomicU64>::default());
-            let aging = runners
-                .iter()
-                .map(|runner| runner.age_cells(&self.scenario, config, duration, &sent_count));
+            let time_limit = self.options.max_aging_seconds.map(Duration::from_secs);
+            let aging = runners.iter().map(|runner| {
+                runner.age_cells(&self.scenario, config, duration, time_limit, &sent_count)
+            });
+            let start_time = Instant::now();
             let total_count =
                 missing_seconds * runners.iter().map(|runner| runner.rate).sum::<f64>();
             let describe = || {
@@ -302,14 +334,21 @@ impl Site<'_> {
                 )
             };
             self.run_with_progress(try_join_all(aging), describe).await?;
-            write_disk_age(data_directory, age_seconds + missing_seconds)?;
+            let sent_fraction = match time_limit {
+                Some(limit) if start_time.elapsed() >= limit => {
+                    sent_count.load(Ordering::Relaxed) as f64 / total_count
+                }
+                _ => 1.0,
+            };
+            age_seconds += missing_seconds * sent_fraction.min(1.0);
+            write_disk_age(data_directory, age_seconds)?;
         }
         if stored_age.is_some() || missing_seconds > 0.0 {
             for runner in runners {
                 runner.generator.read_initial_counters().await?;
             }
         }
-        Ok(age_seconds + missing_seconds)
+        Ok(age_seconds)
     }
 
     async fn run_with_progress<F: Future>(
@@ -374,12 +413,19 @@ impl Site<'_> {
         Ok(events)
     }
 
-    async fn measure_scenario(&self, clients: &Clients, boards: &mut Boards) -> Result<Results> {
+    async fn measure_scenario(
+        &self,
+        clients: &Clients,
+        boards: &mut Boards,
+        probes: Results,
+    ) -> Result<Results> {
         let Self { scenario, faults, network, .. } = self;
         let earliest_seconds =
             to_unix_seconds(SystemTime::now() + WARM_UP) + 1 + u64::from(network.tunnel.is_some());
         let start_time = SystemTime::UNIX_EPOCH
-            + Duration::from_secs(self.exchange_maximum(earliest_seconds).await?);
+            + Duration::from_secs(
+                self.run_until_interrupted(self.exchange_maximum(earliest_seconds)).await?,
+            );
         // The setup's delays are not the scenario's.
         network.tunnel.iter().for_each(|tunnel| drop(tunnel.take_measurement()));
         let injector = Injector {
@@ -391,14 +437,26 @@ impl Site<'_> {
             impairments: Default::default(),
         };
         let commands = if network.layout.machine_index == 0 { &scenario.commands[..] } else { &[] };
-        let (load_results, degradations, recoveries, command_seconds, repair_seconds) = tokio::try_join!(
+        let injection =
+            inject_faults(scenario, faults, start_time, network, boards, &clients.sweeper);
+        let repair = async { Ok(self.measure_repair(&clients.sweeper, start_time).await) };
+        let (
+            load_results,
+            degradations,
+            mut recoveries,
+            mut command_seconds,
+            repair_seconds,
+            interruption_seconds,
+        ) = tokio::try_join!(
             try_join_all(clients.runners.iter().map(|runner| runner.send_traffic(start_time))),
-            injector.inject_degradations(&self.degradations),
-            inject_faults(scenario, faults, start_time, network, boards, &clients.sweeper),
-            time_commands(&self.binary, commands, &clients.config, start_time),
-            async { Ok(self.measure_repair(&clients.sweeper, start_time).await) },
+            self.run_timed_task(injector.inject_degradations(&self.degradations)),
+            self.run_timed_task(injection),
+            self.run_timed_task(time_commands(&self.binary, commands, &clients.config, start_time)),
+            self.run_timed_task(repair),
+            async { Ok(self.wait_for_end(&clients.runners, start_time).await) },
         )?;
-        sleep_until(start_time + Duration::from_secs_f64(scenario.duration_seconds)).await;
+        recoveries.resize(faults.len(), Recovery::default());
+        command_seconds.resize(commands.len(), None);
         let mut results = Results {
             scenario: scenario.clone(),
             machine_index: network.layout.machine_index,
@@ -414,7 +472,8 @@ impl Site<'_> {
             board_samples: clients.monitor.list_board_samples(to_unix_seconds(start_time)),
             degradations,
             crashes: boards.list_crashes()?,
-            ..Results::default()
+            interruption_seconds,
+            ..probes
         };
         for (runner, result) in clients.runners.iter().zip(load_results) {
             results.loads[runner.load_index] = result;
@@ -425,6 +484,17 @@ impl Site<'_> {
             }
         }
         Ok(results)
+    }
+
+    /// If the run is interrupted before the scenario ends, stops the loads and returns the scenario time.
+    async fn wait_for_end(&self, runners: &[LoadRunner], start_time: SystemTime) -> Option<f64> {
+        let end = sleep_until(start_time + Duration::from_secs_f64(self.scenario.duration_seconds));
+        self.interruption.run_until_cancelled(end).await.is_none().then(|| {
+            runners
+                .iter()
+                .for_each(|runner| runner.recorder.is_stopped.store(true, Ordering::Relaxed));
+            start_time.elapsed().unwrap_or_default().as_secs().max(1) as f64
+        })
     }
 
     async fn measure_repair(&self, sweeper: &CellSweeper, start_time: SystemTime) -> Option<f64> {
@@ -461,7 +531,10 @@ impl Site<'_> {
     ) -> Result<Results> {
         let Self { scenario, faults, .. } = self;
         self.print_progress("verifying every cell");
-        results.strip_tolerance = clients.sweeper.measure_strip_tolerance(scenario).await?;
+        match clients.sweeper.measure_strip_tolerance(scenario).await {
+            Ok(tolerance) => results.strip_tolerance = tolerance,
+            Err(error) => results.crashes.push(format!("`status` failed: {error:#}")),
+        }
         for runner in &clients.runners {
             let verification = runner.generator.verify_counters().await?;
             let statistics = &mut results.loads[runner.load_index].statistics;

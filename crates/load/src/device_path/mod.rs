@@ -337,6 +337,11 @@ impl<T: Target<Write: Send> + Send> Target for DeviceTarget<T> {
         self.subscribe_relay(cell_number).await.map(|()| counter)
     }
 
+    /// Each thread of each machine has a connection to every node, which the devices do not need.
+    fn finish_setup(&self) {
+        self.cells.close_connections();
+    }
+
     fn get_ingress_index(&self, cell_number: u64, probe: usize) -> Option<usize> {
         let uses_http = (1..=self.settings.http_sender_count).contains(&probe);
         (!uses_http).then(|| self.get_device(cell_number, 1 + probe).node_index.get())

@@ -344,12 +344,16 @@ fn detects_an_incomplete_repair() {
 }
 
 #[test]
-fn merges_only_the_complete_results_of_one_run() {
+fn merges_only_the_results_of_one_run_and_reports_missing_parts() {
     let build_part = |machine_index| Results { machine_index, machine_count: 2, ..build_results() };
     let merged = Results::merge(vec![build_part(1), build_part(0)]).unwrap();
     assert_eq!(merged.sum_intervals(0, &(0.0..1.0)).message_count, 200);
     assert_eq!(merged.get_maximum("max_peak_resident_bytes"), 30.0 * MEBIBYTE);
-    assert!(Results::merge(vec![build_part(0)]).is_err());
+    assert_eq!(Results::merge(vec![build_part(1)]).unwrap().crashes, ["machine 0 has no results"]);
+    assert!(Results::merge(vec![build_part(0), build_part(0)]).is_err());
+    let interrupted_part = Results { interruption_seconds: Some(7.0), ..build_part(1) };
+    let merged = Results::merge(vec![build_part(0), interrupted_part]).unwrap();
+    assert_eq!(merged.scenario.duration_seconds, 7.0);
     assert!(
         Results::merge(vec![build_part(0), Results { start_unix_seconds: 1, ..build_part(1) }])
             .is_err()
