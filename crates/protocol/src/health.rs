@@ -69,7 +69,7 @@ impl Context<'_> {
     pub fn can_offload(&self, host: ReplicaId) -> bool {
         self.may_preempt(host, self.local_replica())
             && !self.is_overloaded()
-            && !self.node.memory.is_under_pressure
+            && !self.node.is_memory_exhausted
             && !self.node.balancer.is_dedicated()
     }
 

@@ -18,8 +18,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use cellswarm_types::flow_control::MAINTENANCE_INTERVAL;
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellId, ReplicaId, Timestamp};
+use cellswarm_types::{CellId, RateBucket, ReplicaId, Timestamp};
 use rustc_hash::FxHashMap;
 
 /// Messages per second.
@@ -59,6 +60,10 @@ const INITIAL_HANDOVER_PERCENT: MessageRate = 3;
 /// The same for a node whose peers are known to be faster.
 const SLOWER_HANDOVER_PERCENT: MessageRate = 10;
 const MAX_HANDOVERS_PER_PASS: usize = 128;
+/// The time between two returns of quiet cells to a better host is this multiple of the node's utilization,
+const RETURN_INTERVAL_AT_FULL_UTILIZATION: Duration = Duration::from_millis(400);
+/// and at most this. The receiver loads each value, and gets such cells from six hosts at once.
+const MAX_RETURN_INTERVAL: Duration = Duration::from_millis(60);
 /// A member that declines an invitation gets no other for this long.
 const INVITATION_PAUSE: Duration = Duration::from_secs(3);
 /// Outlasts a dip in the rate of a hot cell.
@@ -112,6 +117,7 @@ pub(crate) struct HostBalancer {
     dedicated_until: Option<Timestamp>,
     busiest_cells: BinaryHeap<Reverse<(MessageRate, CellId)>>,
     declined_at: FxHashMap<ReplicaId, Timestamp>,
+    quiet_returns: RateBucket,
 }
 
 impl HostBalancer {
@@ -205,6 +211,15 @@ impl HostBalancer {
                 self.busiest_cells.pop();
             }
         }
+    }
+
+    /// Returns true if a cell may be offered to a member of better rank now. `congested_count` is the
+    /// result of [`Self::count_congested_messages`]. A cell that does not repay its move waits for its turn.
+    pub fn try_start_return(&mut self, now: Timestamp, congested_count: u8) -> bool {
+        let interval = RETURN_INTERVAL_AT_FULL_UTILIZATION.mul_f32(self.utilization.max(0.0));
+        let interval = interval.min(MAX_RETURN_INTERVAL);
+        congested_count >= MOVE_COST
+            || self.quiet_returns.try_charge_cost(now, interval, 2 * MAINTENANCE_INTERVAL)
     }
 
     /// Returns true, and counts `rate` as hosted, if this node can take a cell with that rate.

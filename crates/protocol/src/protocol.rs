@@ -324,7 +324,6 @@ impl Protocol {
 
     pub fn set_memory_state(&mut self, state: MemoryState) {
         self.node.memory = state;
-        self.node.scheduler.value_loads.is_under_memory_pressure = state.is_under_pressure;
     }
 
     /// Reports whether the node is about to exceed its memory limit, and what its cache may take.
@@ -346,6 +345,11 @@ impl Protocol {
     /// Counts replicas and tombstones, in the units of [`MemoryState::max_replica_count`].
     pub fn count_stored_cells(&self) -> u64 {
         self.components.replicas.count_stored_cells(self.settings.awake_replica_count)
+    }
+
+    /// Counts the cells that this node has taken from other hosts since its start.
+    pub fn count_gained_cells(&self) -> u64 {
+        self.node.statistics.takeovers_total + self.node.statistics.handovers_total
     }
 
     /// Takes time linear in the number of replicas.

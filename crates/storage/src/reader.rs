@@ -219,7 +219,9 @@ impl Reader {
 
     /// Evicts the least recently used partitions except `id`. Returns true once `byte_count` more fit.
     fn free_capacity(&mut self, shared: &Shared, id: PartitionId, byte_count: u64) -> bool {
-        let cache_bytes = shared.reduce_memory_limit(shared.options.get_chunk_cache_bytes());
+        // Only exhaustion halves the cache. A takeover whose chunks do not fit reads them for each load.
+        let full_bytes = shared.options.get_chunk_cache_bytes();
+        let cache_bytes = shared.reduce_memory_limit(2 * full_bytes).min(full_bytes);
         while self.cached_bytes + byte_count > cache_bytes {
             let others = self.partitions.iter_mut();
             let others = others.filter(|(other, cached)| **other != id && cached.byte_count > 0);

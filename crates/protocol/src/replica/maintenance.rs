@@ -192,14 +192,16 @@ impl Replica {
                     && !host.fan_in.is_hot(context.now)
                     && self.queue.len() <= MAX_HANDOVER_QUEUE_LENGTH;
                 // The hand-over of an unused cell would only add to the node's work.
+                let (cell, congested_count) = (self.record.cell, host.congested_message_count);
                 if is_movable && message_count > 0 {
-                    let (cell, congested_count) = (self.record.cell, host.congested_message_count);
                     context.node.balancer.record_movable_cell(cell, rate, congested_count);
                 } else if rate > MAX_HANDOVER_RATE {
                     context.node.balancer.record_hot_cell(self.record.cell, rate);
                 }
                 if (is_movable || context.is_draining())
                     && let Some(successor) = self.find_successor(context, context.is_draining())
+                    && (context.is_draining()
+                        || context.node.balancer.try_start_return(context.now, congested_count))
                     && self.maintenance.start_action(context, budget, context.is_draining())
                 {
                     let message_rate = (!context.is_draining()).then_some(rate);

@@ -364,7 +364,7 @@ impl Replica {
             && promised.proposer != context.local_replica()
             && !context.is_unreachable(promised.proposer);
         // The members would grant a degraded host's cell, for which this node has no memory.
-        let declines_offload = context.node.memory.is_under_pressure
+        let declines_offload = context.node.is_memory_exhausted
             && context.may_preempt(promised.proposer, context.local_replica())
             && !context.is_down(promised.proposer);
         let next_hop = self

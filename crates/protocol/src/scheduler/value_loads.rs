@@ -31,19 +31,10 @@ pub(crate) struct ValueLoads {
     page_reads: FxHashMap<u64, CellId>,
     /// The cell that [`Self::select_next_cell`] has just returned.
     selected_cell: Option<CellId>,
-    /// While it is set, the loads of `Recovery` have the limit of the others, and count as delay.
-    pub is_under_memory_pressure: bool,
 }
 
-fn has_capacity(
-    running_cells: &[Vec<CellId>; 2],
-    class: WorkClass,
-    is_under_pressure: bool,
-) -> bool {
+fn has_capacity(running_cells: &[Vec<CellId>; 2], class: WorkClass) -> bool {
     match class {
-        _ if is_under_pressure => {
-            running_cells[0].len() + running_cells[1].len() < MAX_RUNNING_LOADS
-        }
         WorkClass::Recovery => running_cells[1].len() < MAX_RECOVERY_LOADS,
         _ => running_cells[0].len() < MAX_RUNNING_LOADS,
     }
@@ -58,7 +49,7 @@ impl ValueLoads {
                 (other == WorkClass::Recovery) != is_recovery
                     || self.queues[other as usize].is_empty()
             });
-        if is_next && has_capacity(&self.running_cells, class, self.is_under_memory_pressure) {
+        if is_next && has_capacity(&self.running_cells, class) {
             self.running_cells[usize::from(is_recovery)].push(cell);
             return true;
         }
@@ -99,8 +90,7 @@ impl ValueLoads {
         self.selected_cell = None;
         while self.selected_cell.is_none() {
             let class = self.selector.select_class(|class| {
-                !self.queues[class as usize].is_empty()
-                    && has_capacity(&self.running_cells, class, self.is_under_memory_pressure)
+                !self.queues[class as usize].is_empty() && has_capacity(&self.running_cells, class)
             })?;
             let (_, cell) = self.queues[class as usize].pop_front()?;
             if self.classes.get(&cell) == Some(&class) {
@@ -112,11 +102,9 @@ impl ValueLoads {
     }
 
     /// Returns how long the oldest entry has waited. A takeover loads each value once, however few calls
-    /// this node admits, so its loads count only while memory is short.
+    /// this node admits, so its loads do not count.
     pub fn get_delay(&self, now: Timestamp) -> Duration {
-        let classes = WorkClass::ALL
-            .into_iter()
-            .filter(|&class| class != WorkClass::Recovery || self.is_under_memory_pressure);
+        let classes = WorkClass::ALL.into_iter().filter(|&class| class != WorkClass::Recovery);
         let oldest_entries = classes.filter_map(|class| self.queues[class as usize].front());
         oldest_entries.map(|&(time, _)| now - time).max().unwrap_or_default()
     }

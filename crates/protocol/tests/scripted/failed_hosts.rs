@@ -157,9 +157,24 @@ fn unused_cells_of_a_degraded_host_wait_for_the_loads_of_the_requested_ones() {
 }
 
 #[test]
-fn successor_under_memory_pressure_takes_no_cell_of_a_degraded_host() {
+fn successor_under_memory_pressure_takes_all_cells_of_a_degraded_host() {
     let mut cluster = create_cluster();
     (1..5).for_each(|node| cluster.set_memory_pressure(node, true));
+    cluster.set_status(0, PeerStatus::Degraded);
+    for call in submit_calls(&mut cluster, 9, 50) {
+        assert_eq!(cluster.wait_for_result(call).unwrap().host, get_replica(1));
+    }
+    cluster.run_for(3000);
+    assert_eq!(cluster.nodes[0].protocol.get_statistics().hosted_cell_count, 0);
+}
+
+#[test]
+fn successor_with_exhausted_memory_takes_cells_only_from_a_failed_host() {
+    let mut cluster = create_cluster();
+    for node in 1..5 {
+        cluster.set_memory_pressure(node, true);
+        cluster.nodes[node].protocol.set_memory_exhaustion(true, 1 << 20);
+    }
     cluster.set_status(0, PeerStatus::Degraded);
     for call in submit_calls(&mut cluster, 9, 50) {
         assert_eq!(cluster.wait_for_result(call).unwrap().host, get_replica(0));
@@ -169,13 +184,34 @@ fn successor_under_memory_pressure_takes_no_cell_of_a_degraded_host() {
     assert_eq!(cluster.wait_for_result(call).unwrap().host, get_replica(1));
 }
 
+/// The store sorts the loads that wait together, so a lower limit would make each one read more.
 #[test]
-fn successor_under_memory_pressure_loads_few_values_at_a_time() {
+fn memory_pressure_does_not_limit_the_loads_of_a_takeover() {
     let mut cluster = create_cluster();
     cluster.set_memory_pressure(1, true);
     (cluster.nodes[0].is_running, cluster.nodes[1].is_loading) = (false, false);
-    submit_calls(&mut cluster, 9, CELL_COUNT);
+    submit_calls(&mut cluster, 9, 100);
     cluster.run_for(1500);
-    assert_eq!(cluster.nodes[1].environment.loads.len(), 32);
-    assert!(!get_successor_statistics(&cluster).queue_delay.is_zero());
+    assert_eq!(cluster.nodes[1].environment.loads.len(), 100);
+    assert!(get_successor_statistics(&cluster).queue_delay.is_zero());
+}
+
+#[test]
+fn quiet_cells_return_from_a_busy_successor_a_few_at_a_time() {
+    for (utilization, expected_counts) in [(0.0, CELL_COUNT..=usize::MAX), (0.3, 40..=70)] {
+        let mut cluster = create_cluster();
+        cluster.set_status(0, PeerStatus::Degraded);
+        cluster.run_for(3000);
+        cluster.nodes[1].environment.utilization = utilization;
+        cluster.set_status(0, PeerStatus::Stable);
+        let initial_count = cluster.nodes[0].protocol.get_statistics().handovers_total;
+        let count_returns = |cluster: &ScriptedCluster| {
+            (cluster.nodes[0].protocol.get_statistics().handovers_total - initial_count) as usize
+        };
+        cluster.run_for(3500);
+        let count = count_returns(&cluster);
+        assert!(expected_counts.contains(&count), "{count} cells have returned");
+        cluster.run_for(25_000);
+        assert_eq!(get_successor_statistics(&cluster).hosted_cell_count, 0);
+    }
 }

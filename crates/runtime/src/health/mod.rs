@@ -57,6 +57,9 @@ const STARVED_UTILIZATION: f32 = 0.5;
 const RECOVERED_UTILIZATION: f32 = 0.35;
 /// Up to this multiple of its peers' CPU time, a node's load does not explain a far higher utilization.
 const MAX_STARVED_CPU_USE_FACTOR: f32 = 1.25;
+/// A node that gains more cells per second is busy with their elections and loads, and then with its backlog.
+const MIN_BUSY_CELL_GAIN_RATE: f32 = 20.0;
+const CELL_GAIN_BACKLOG_DURATION: Duration = Duration::from_secs(4);
 /// With this multiple of the usual CPU time, a node's pauses are bursts of its own work.
 const BURST_CPU_USE_FACTOR: f32 = 2.0;
 /// Stands for the peers' delay while their reports wait among the inputs of a node that is far behind.
@@ -189,6 +192,9 @@ pub(crate) struct HealthMonitor {
     /// Since when that has exceeded [`SLOWER_UTILIZATION`], and [`STARVED_UTILIZATION`].
     busy_since: Option<Timestamp>,
     starved_since: Option<Timestamp>,
+    gained_cells: RateMeter,
+    /// Until then, the cells that the node has gained explain its utilization.
+    cell_gain_end_time: Timestamp,
     received_bytes: RateMeter,
     sent_bytes: RateMeter,
     received_packets: RateMeter,
@@ -221,6 +227,8 @@ impl HealthMonitor {
             utilization: RateMeter::default(),
             busy_since: None,
             starved_since: None,
+            gained_cells: RateMeter::default(),
+            cell_gain_end_time: now,
             received_bytes: RateMeter::default(),
             sent_bytes: RateMeter::default(),
             received_packets: RateMeter::default(),
@@ -254,6 +262,14 @@ impl HealthMonitor {
             (utilization > SLOWER_UTILIZATION).then(|| self.busy_since.unwrap_or(now));
         self.starved_since =
             (utilization > STARVED_UTILIZATION).then(|| self.starved_since.unwrap_or(now));
+    }
+
+    /// Reports how many cells the node has taken from other hosts since its start.
+    pub fn record_gained_cells(&mut self, now: Timestamp, total: u64) {
+        self.gained_cells.record_total(now, total as f64);
+        if self.gained_cells.rate > MIN_BUSY_CELL_GAIN_RATE {
+            self.cell_gain_end_time = now + CELL_GAIN_BACKLOG_DURATION;
+        }
     }
 
     /// Reports when the socket received the datagram whose messages follow.
@@ -490,7 +506,8 @@ impl HealthMonitor {
     fn is_starved_of_cpu(&self) -> bool {
         let is_busy = match self.get_cause() {
             Some(SlowCpu) => self.utilization.rate > RECOVERED_UTILIZATION,
-            _ => self.has_lasted(self.starved_since),
+            // At its quota, a successor uses little more CPU time than peers that are half busy.
+            _ => self.has_lasted(self.starved_since) && self.cell_gain_end_time <= self.batch_time,
         };
         // Busier peers would reach their own quota with this node's cells, and get the verdict in turn.
         let max_utilization =
@@ -602,6 +619,29 @@ impl HealthMonitor {
             cpu_use: self.cpu_use.rate,
             utilization: self.utilization.rate,
             traffic_rate: self.get_traffic_rate(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The node is at its quota of 0.2 cores, and its peers use 0.17 with little throttling.
+    #[test]
+    fn saturation_from_gained_cells_is_no_slow_cpu() {
+        for (gained_cells_per_sample, is_expected) in [(0, true), (10, false)] {
+            let (mut monitor, mut now) = (HealthMonitor::new(Timestamp(0), 0), Timestamp(0));
+            for index in 1..=60 {
+                now = now + Duration::from_millis(100);
+                let [used, runnable] = [20, 80].map(|ms| Duration::from_millis(ms * index));
+                monitor.batch_time = now;
+                monitor.record_cpu_times(now, CpuTimes { used, runnable });
+                monitor.record_gained_cells(now, gained_cells_per_sample * index.min(30));
+            }
+            let report = Report { cpu_use: 0.17, utilization: 0.15, ..monitor.create_report() };
+            (1..=3).for_each(|peer| monitor.record_report(now, ReplicaId(peer), report));
+            assert_eq!(monitor.is_starved_of_cpu(), is_expected);
         }
     }
 }

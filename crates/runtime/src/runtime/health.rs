@@ -39,6 +39,8 @@ impl<E: Engine> Runtime<E> {
             let previous_cause = health.get_cause();
             let delayed_paths = transport.list_delayed_paths(now);
             health.set_delayed_peers(delayed_paths.into_iter().map(|(peer, _)| peer).collect());
+            let gained_count = self.protocol.as_ref().map(|protocol| protocol.count_gained_cells());
+            health.record_gained_cells(now, gained_count.unwrap_or_default());
             health.update_verdict(now, &transport.get_statistics(), membership);
             membership.set_degradation(health.get_cause(), health.get_late_duration());
             match health.get_cause() {
