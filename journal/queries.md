@@ -63,7 +63,7 @@ six pages and misses 2 s. Unknown: the ingress's CPU for 300 replies, and for ha
 ## What remains
 
 - The rounds between nodes run only in real-process tests. The scripted tests cover one host's readings and their confirmation, and the simulator has no query.
-- `is_complete` [trusts the current placement](bugs/query-trusts-current-placement.md). A cell that moved between the scans of two nodes was missed too, which is [fixed](canary-check.md).
+- `is_complete` [trusted the current placement](bugs/query-trusts-current-placement.md), and [missed a cell](canary-check.md) that moved between the scans of two nodes. Both are fixed.
 - Each page scans all of a node's replicas from its cursor on, in steps of 256. With 100,000 replicas per node, paging through a large result repeats that often.
 - The single reads of cells without a host fetch the whole entry, 64 at a time, outside any memory budget. Cells without a majority occupy those slots until they fail, so with many of them, some available cells count as unavailable.
 - A pattern stream with `current=true` reads each cell as MQTT does, which wakes it and caches its value.

@@ -11,7 +11,6 @@ from urllib.parse import urlencode
 
 import pytest
 from fault_swarm import cut_links
-from known_issues import check_known_issue, known_issue
 from support import wait_until
 from upgrades.boards import Boards
 
@@ -192,7 +191,6 @@ def test_cells_that_move_between_the_scans_of_two_zones_are_found(start_swarm):
         assert query.result() == (levels, 0, True)
 
 
-@known_issue("is_complete assumes that every cell is spread as the current placement would")
 def test_strip_with_all_replicas_of_unmoved_cells_makes_the_result_incomplete(start_swarm):
     swarm = start_swarm(node_count=15, zone_count=3)
     boards, strip = Boards(swarm), list_zone_nodes(swarm, "zone-1")
@@ -209,4 +207,10 @@ def test_strip_with_all_replicas_of_unmoved_cells_makes_the_result_incomplete(st
     swarm.kill_nodes(strip)
     wait_until(lambda: query_levels(swarm, ingress) == ({}, 0, False))
     swarm.select_node(ingress).run_command("placement remove beds --timeout 30")
-    check_known_issue(not query_levels(swarm, ingress)[2], "a complete result lacks every cell")
+    assert query_levels(swarm, ingress) == ({}, 0, False)
+
+    # Only the stored member tables know of the strip's replicas now.
+    others = [node for node in swarm.nodes if node not in strip]
+    boards.restart_nodes(others)
+    boards.wait_until_ready(others)
+    assert query_levels(swarm, ingress, headers=LONG_TIMEOUT) == ({}, 0, False)

@@ -147,6 +147,8 @@ pub struct Member {
     pub liveness: Liveness,
     /// When `liveness` last changed. Unused while the member is alive.
     pub liveness_time: SwarmTime,
+    /// No cell of this member has more replicas in the member's power domain.
+    pub max_domain_replicas: u8,
 }
 
 impl Member {
@@ -195,6 +197,7 @@ impl Member {
     /// Hashes every field except `liveness_time`, which differs slightly between nodes.
     pub(crate) fn compute_digest(&self) -> u32 {
         let identity = (&self.profile, self.name_generation, &self.retired_replicas);
-        xxh3_64(&codec::encode(&(identity, self.incarnation, self.mode, self.liveness))) as u32
+        let state = (self.incarnation, self.mode, self.liveness, self.max_domain_replicas);
+        xxh3_64(&codec::encode(&(identity, state))) as u32
     }
 }

@@ -189,6 +189,10 @@ impl MemberTable {
         self.invalidate_placement();
     }
 
+    pub fn has_genesis(&self) -> bool {
+        !self.directory_cells.is_empty()
+    }
+
     pub fn select_replicas(&self, cell: CellId) -> ReplicaSet {
         if self.directory_cells.contains(&cell) {
             self.get_placement().select_directory_replicas(cell)
@@ -349,8 +353,8 @@ impl Entry {
 }
 
 /// The fields whose change justifies a flash write. A restart or a short outage changes none.
-fn get_durable_fields(member: &Member) -> (&Profile, u32, [bool; 3]) {
-    (&member.profile, member.name_generation, get_exclusions(member))
+fn get_durable_fields(member: &Member) -> (&Profile, u32, u8, [bool; 3]) {
+    (&member.profile, member.name_generation, member.max_domain_replicas, get_exclusions(member))
 }
 
 /// The reasons for which `member` is out of placement.

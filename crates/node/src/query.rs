@@ -28,7 +28,7 @@ impl NodeHandle {
             let replicas;
             (replicas, next_start) =
                 self.run_query_step(move |protocol, _| protocol.scan_replicas(start)).await?;
-            replicas.into_iter().for_each(&mut visit);
+            replicas.into_iter().filter(|replica| !replica.is_dormant).for_each(&mut visit);
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellswarm_membership::{Liveness, Member, Membership, Mode, normalize_label};
+use cellswarm_membership::{Liveness, Member, Membership, Mode};
 use cellswarm_protocol::{Environment, RequestId};
 use cellswarm_transport::{MAX_UNFRAGMENTED_BYTES, SendError, Transport};
 use cellswarm_types::version::{ClusterVersion, next};
@@ -298,15 +298,16 @@ impl<E: Engine> Environment for Context<E> {
                 member.mode != Mode::Removed && member.liveness_time >= time
             }
         };
-        let get_domain = |member: &Member| member.profile.power.as_deref().map(normalize_label);
-        let domains: Vec<_> =
-            self.membership.list_members().filter(has_failed).map(get_domain).collect();
+        let members = self.membership.list_members().filter(has_failed);
+        let (domains, counts): (Vec<_>, Vec<_>) =
+            members.map(|member| (member.get_power_domain(), member.max_domain_replicas)).unzip();
         if domains.len() < replica_count {
             return false;
         }
         // The placement limits the replicas of a cell in each power domain, if others have room.
         domains.iter().any(|domain| domain.is_none() || *domain != domains[0])
             || self.membership.get_max_replicas_per_power_domain() >= replica_count
+            || counts.into_iter().any(|count| usize::from(count) >= replica_count)
     }
 
     /// A partial member table gives no target, so that it neither places nor moves a cell.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 pub use cell_errors::describe_error;
 use cellswarm_api::{CellStateQuery, QueryPage};
-use cellswarm_membership::{Member, Mode, normalize_label};
+use cellswarm_membership::{Member, Mode};
 use cellswarm_protocol::query::{ReadLimits, StateSelector};
 use cellswarm_types::{
     CellError, CellId, CellName, CellPattern, ErrorCode, Operation, Priority, ReplicaId, StatePage,
@@ -70,19 +70,21 @@ fn parse_first_cell(after: Option<&str>) -> Result<CellId, CellError> {
     after.map_or(Some(0), parse_successor).map(CellId).ok_or_else(create_cursor_error)
 }
 
-/// Returns the most replicas of one cell that `members` can have together.
+/// Returns the most replicas of one cell that `members` can have together. A power domain has as
+/// many as the placement permits (`domain_limit`), or as one of its members has last published.
 fn count_possible_replicas<'a>(
     members: impl Iterator<Item = &'a Member>,
-    max_replicas_per_domain: usize,
+    domain_limit: usize,
 ) -> usize {
-    let mut counts = BTreeMap::<_, usize>::new();
-    members.for_each(|member| {
-        *counts.entry(member.profile.power.as_deref().map(normalize_label)).or_default() += 1;
-    });
-    let limit_count = |(domain, count): (Option<String>, usize)| {
-        domain.map_or(count, |_| count.min(max_replicas_per_domain.max(1)))
+    let mut domains = BTreeMap::new();
+    for member in members {
+        let (count, limit) = domains.entry(member.get_power_domain()).or_insert((0, domain_limit));
+        (*count, *limit) = (*count + 1, usize::from(member.max_domain_replicas).max(*limit));
+    }
+    let limit_count = |(domain, (count, limit)): (Option<String>, (usize, usize))| {
+        domain.map_or(count, |_| count.min(limit))
     };
-    counts.into_iter().map(limit_count).sum()
+    domains.into_iter().map(limit_count).sum()
 }
 
 /// Asks all hosts for the states or the errors of their cells.

@@ -184,7 +184,7 @@ impl Membership {
     }
 
     /// Applies `change` in a new incarnation, and broadcasts the result.
-    fn update_local_member(&mut self, change: impl FnOnce(&mut Member)) {
+    pub(super) fn update_local_member(&mut self, change: impl FnOnce(&mut Member)) {
         let mut local = self.get_local_member().clone();
         change(&mut local);
         local.incarnation.revision = local.incarnation.revision.saturating_add(1);

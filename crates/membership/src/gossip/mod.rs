@@ -8,6 +8,7 @@
 mod broadcast;
 mod catalog_version;
 mod degradation;
+mod domain_replicas;
 mod expiry;
 mod identity;
 mod join;
@@ -127,6 +128,7 @@ impl Membership {
             mode: Mode::Active,
             liveness: Liveness::Alive,
             liveness_time: 0,
+            max_domain_replicas: 1,
         };
         table.put_member(now, local);
         let mut membership = Self {
@@ -208,6 +210,7 @@ impl Membership {
             self.probes.reset_hint_limit();
             self.contact_unreachable_nodes();
             self.expire_members();
+            self.raise_domain_replica_count();
         }
         self.next_maintenance_time
             .min(self.advance_probes())

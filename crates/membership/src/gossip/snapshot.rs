@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use cellswarm_types::{ReplicaId, SwarmTime, codec};
 use serde::{Deserialize, Serialize};
 
+use super::domain_replicas::UNKNOWN_DOMAIN_REPLICAS;
 use super::expiry::RETENTION_MS;
 use super::{Membership, Source};
 use crate::{Incarnation, Liveness, Member, Mode, Profile};
@@ -23,6 +24,9 @@ pub struct Snapshot {
     /// Parallel to `members`. A file of a disk format before 6 ends before this field.
     #[serde(deserialize_with = "codec::deserialize_appended_field")]
     zones: Vec<Option<String>>,
+    /// Likewise.
+    #[serde(deserialize_with = "codec::deserialize_appended_field")]
+    max_domain_replicas: Vec<u8>,
 }
 
 /// The disk format of a [`Member`], which is independent of its wire format.
@@ -66,7 +70,7 @@ impl StoredMember {
         }
     }
 
-    fn into_member(self, zone: Option<String>) -> Member {
+    fn into_member(self, zone: Option<String>, max_domain_replicas: u8) -> Member {
         Member {
             profile: Profile {
                 http_address: self.http_address,
@@ -84,14 +88,20 @@ impl StoredMember {
             mode: self.mode,
             liveness: self.liveness,
             liveness_time: self.liveness_time,
+            max_domain_replicas,
         }
     }
 }
 
 impl Snapshot {
     pub fn into_members(self) -> Vec<Member> {
-        let mut zones = self.zones.into_iter();
-        self.members.into_iter().map(|member| member.into_member(zones.next().flatten())).collect()
+        let (mut zones, mut counts) =
+            (self.zones.into_iter(), self.max_domain_replicas.into_iter());
+        let convert_member = |member: StoredMember| {
+            let count = counts.next().unwrap_or(UNKNOWN_DOMAIN_REPLICAS);
+            member.into_member(zones.next().flatten(), count)
+        };
+        self.members.into_iter().map(convert_member).collect()
     }
 }
 
@@ -108,28 +118,33 @@ impl Membership {
             removed_replicas: self.table.list_removals().map(|(_, replica)| replica).collect(),
             deleted_addresses: self.expiry.deleted_addresses.clone(),
             zones: self.list_members().map(|member| member.profile.zone.clone()).collect(),
+            max_domain_replicas: self
+                .list_members()
+                .map(|member| member.max_domain_replicas)
+                .collect(),
         }
     }
 
-    pub(super) fn restore_snapshot(&mut self, snapshot: Snapshot) {
-        self.swarm_time = snapshot.swarm_time;
-        self.expiry.deleted_addresses = snapshot.deleted_addresses;
-        let mut zones = snapshot.zones.into_iter();
-        for member in snapshot.members {
-            let member = member.into_member(zones.next().flatten());
+    pub(super) fn restore_snapshot(&mut self, mut snapshot: Snapshot) {
+        let swarm_time = snapshot.swarm_time;
+        self.swarm_time = swarm_time;
+        self.expiry.deleted_addresses = std::mem::take(&mut snapshot.deleted_addresses);
+        let removed_replicas = std::mem::take(&mut snapshot.removed_replicas);
+        for member in snapshot.into_members() {
             if member.profile.name == self.settings.profile.name {
                 self.supersede_record(&member);
+                self.restore_domain_replica_count(&member);
                 if member.mode == Mode::Decommissioning {
                     self.set_mode(member.mode);
                 }
             } else if member.is_alive() {
-                let member = member.with_liveness(Liveness::Unconfirmed, snapshot.swarm_time);
+                let member = member.with_liveness(Liveness::Unconfirmed, swarm_time);
                 self.merge_member(member, Source::Table);
             } else {
                 self.merge_member(member, Source::Table);
             }
         }
-        for replica in snapshot.removed_replicas {
+        for replica in removed_replicas {
             self.merge_removal(replica, Source::Table);
         }
     }
@@ -148,7 +163,8 @@ mod tests {
         let state = (1_u32, &no_replicas, (2_u64, 3_u64), Mode::Active, Liveness::Down, 4_u64);
         let content = codec::encode(&(9_u64, vec![(profile, state)], &no_replicas, vec![address]));
         let snapshot: Snapshot = codec::decode(&content).unwrap();
-        let member = snapshot.members[0].clone().into_member(None);
+        let member = snapshot.clone().into_members().remove(0);
+        assert_eq!(member.max_domain_replicas, UNKNOWN_DOMAIN_REPLICAS);
         assert_eq!((member.profile.rack.as_deref(), member.liveness_time), (Some("rack"), 4));
         assert_eq!((snapshot.deleted_addresses, snapshot.zones), ([address].into(), vec![]));
     }

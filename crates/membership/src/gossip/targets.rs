@@ -19,6 +19,7 @@ impl Membership {
         if catalog_revision >= self.rule_catalog_revision {
             self.rule_catalog_revision = catalog_revision;
             self.table.set_rules(rules);
+            self.raise_domain_replica_count();
         }
     }
 

@@ -287,3 +287,20 @@ fn running_node_learns_of_its_removal() {
         ));
     }
 }
+
+#[test]
+fn number_of_domain_replicas_survives_a_restart_unless_the_power_label_changes() {
+    let mut network = Network::new_converged(5, 1);
+    let replica = network.get_replica(1);
+    let has_count = |count| {
+        move |view: &Membership| view.get_member(replica).unwrap().max_domain_replicas == count
+    };
+    network.apply_input(1, |membership| membership.set_domain_replica_count(3));
+    for (label, expected_count) in [("STRIP-1", 3), ("strip-2", u8::MAX)] {
+        network.kill_node(1);
+        network.nodes[1].settings.profile.power = Some(label.into());
+        network.start_node(1);
+        network.wait_until_converged(5 * SECOND);
+        assert_eq!(network.find_violation(&has_count(expected_count)), None);
+    }
+}

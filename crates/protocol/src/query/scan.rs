@@ -12,6 +12,8 @@ pub struct ScannedReplica {
     pub name: CellName,
     pub members: ReplicaSet,
     pub is_host: bool,
+    /// True if the cell's deletion is committed.
+    pub is_dormant: bool,
     /// The proposer of the highest ballot that the replica has promised.
     pub proposer: ReplicaId,
 }
@@ -32,28 +34,28 @@ impl CellSetDigest {
 
 impl ReplicaTable {
     /// Returns the next replicas from `start` on, in order of ID, and the start of the next step.
-    /// It omits the dormant ones, whose deletion is committed.
     pub fn scan_replicas(&self, start: CellId) -> (Vec<ScannedReplica>, Option<CellId>) {
         let replica_count = self.iter().len() + self.get_packed_table().count_replicas();
         let step_count = replica_count.div_ceil(REPLICAS_PER_STEP).max(1) as u64;
         let end = start.0.saturating_add(u64::MAX / step_count);
         let range = start..=CellId(end);
-        let awake = self.iter_range(range.clone()).filter_map(|replica| {
+        let awake = self.iter_range(range.clone()).map(|replica| {
             let header = replica.record.header();
-            (header.status != ValueStatus::Dormant).then(|| ScannedReplica {
+            ScannedReplica {
                 cell: replica.record.cell,
                 name: header.name.clone(),
                 members: header.config.members.clone(),
                 is_host: replica.get_host().is_some(),
+                is_dormant: header.status == ValueStatus::Dormant,
                 proposer: header.promised.proposer,
-            })
+            }
         });
         let packed = self.get_packed_table().iter_range(range);
-        let packed = packed.filter(|entry| entry.replica.status != ValueStatus::Dormant);
         let packed = packed.map(|entry| ScannedReplica {
             cell: entry.replica.cell,
             name: entry.decode_name(),
             is_host: entry.replica.is_host(),
+            is_dormant: entry.replica.is_dormant(),
             proposer: entry.replica.promised.proposer,
             members: entry.replica.config.members,
         });

@@ -21,7 +21,7 @@ fn list_hosted_cells(cluster: &ScriptedCluster, host: usize) -> Vec<CellName> {
     while let Some(start) = next_start {
         let replicas;
         (replicas, next_start) = cluster.nodes[host].protocol.scan_replicas(start);
-        let hosted = replicas.into_iter().filter(|replica| replica.is_host);
+        let hosted = replicas.into_iter().filter(|replica| replica.is_host && !replica.is_dormant);
         cells.extend(hosted.map(|replica| replica.name).filter(|name| !name.is_system()));
     }
     cells
@@ -219,7 +219,7 @@ fn deleted_cell_does_not_match_until_it_is_written_again() {
     assert_eq!(cluster.sum_statistic(|statistics| statistics.dormant_replica_count), 5);
     for node in &cluster.nodes {
         let (replicas, _) = node.protocol.scan_replicas(CellId(0));
-        assert!(replicas.iter().all(|replica| replica.name.is_system()));
+        assert!(replicas.iter().all(|replica| replica.name.is_system() || replica.is_dormant));
     }
     cluster.call(0, "append", "b").unwrap();
     assert_eq!(query_host(&mut cluster, 0, ALL_NODES, None), create_answers("b"));

@@ -45,6 +45,7 @@ impl<E: Engine> Runtime<E> {
         while let Some(event) = self.context.transport.poll_event() {
             self.handle_transport_event(event);
         }
+        let count_time = self.advance_domain_replica_count();
         let Context { local, membership, has_member_table, events, .. } = &mut self.context;
         membership.set_link_delay(
             self.protocol.as_ref().map_or(Duration::ZERO, Protocol::get_shared_delay),
@@ -63,7 +64,7 @@ impl<E: Engine> Runtime<E> {
         while let Some(transmit) = self.context.membership.poll_transmit() {
             self.send_gossip(transmit);
         }
-        self.publish_members().map_or(next_time, |time| time.min(next_time))
+        self.publish_members().into_iter().chain(count_time).fold(next_time, Timestamp::min)
     }
 
     fn send_gossip(&mut self, Transmit { destination, priority, mut message }: Transmit) {

@@ -2,6 +2,7 @@
 //! membership, `genesis` starts the protocol, `time` drives the clocks, and `persistence` schedules
 //! the named files. `rollback_check` decides when a restarted node may vote.
 
+mod domain_replicas;
 mod genesis;
 mod gossip;
 mod health;
@@ -38,6 +39,7 @@ use crate::quorum_check::QuorumCheck;
 use crate::versions::{Refusal, VersionState};
 use crate::witness::WitnessTable;
 use crate::{CallId, Event, IncomingCall, PeerCall, Settings, Statistics, StopReason, StoredState};
+use domain_replicas::DomainReplicaCounter;
 use genesis::GenesisState;
 use gossip::GossipState;
 use persistence::FileSchedule;
@@ -56,6 +58,7 @@ pub struct Runtime<E> {
     calls: PeerCalls,
     genesis: GenesisState,
     gossip: GossipState,
+    domain_replicas: DomainReplicaCounter,
     files: FileSchedule,
     rollback_check: RollbackCheck,
     rng: StdRng,
@@ -140,6 +143,7 @@ impl<E: Engine> Runtime<E> {
                 hot_ingress_count,
             ),
             gossip: GossipState::default(),
+            domain_replicas: DomainReplicaCounter::new(now),
             files,
             rollback_check: RollbackCheck::default(),
             rng,

@@ -278,3 +278,47 @@ fn unknown_zone_refuses_only_new_cells_and_the_refusal_is_final() {
     let body = add_one(&mut simulation, 1, &cells[1], 2).unwrap().body;
     assert_eq!(serde_json::from_slice::<serde_json::Value>(&body).unwrap()["value"], 1);
 }
+
+/// Returns the highest `max_domain_replicas` of `nodes` in the table of `observer`.
+fn get_domain_replicas(simulation: &Simulation, observer: NodeIndex, nodes: &[NodeIndex]) -> usize {
+    let get_count = |node| {
+        let member =
+            simulation.get_membership(observer).get_member_by_name(&format!("node-{node}"));
+        usize::from(member.unwrap().max_domain_replicas)
+    };
+    nodes.iter().map(get_count).max().unwrap()
+}
+
+#[test]
+fn members_publish_the_replicas_of_their_strip_until_the_cells_have_moved() {
+    // Each zone has one strip, and the site's placement permits two replicas in each.
+    let mut simulation =
+        Simulation::new(Parameters { power_domain_count: 3, ..create_parameters(15) });
+    simulation.run_for(15 * SECOND);
+    let (strip, cells) = (simulation.list_zone_nodes(1), list_cells("zone-1", 40));
+    assert_eq!(get_domain_replicas(&simulation, 0, &strip), 2);
+    simulation.set_rules(&[ROOM_RULE]);
+    call_cells(&mut simulation, 0, &cells, 1);
+    assert_eq!(find_cell_outside(&simulation, &cells, &strip), None);
+    assert_eq!(get_domain_replicas(&simulation, 0, &strip), 5);
+
+    // No cell can move while its strip is cut off, so the counts find them all.
+    isolate_nodes(&mut simulation, &strip);
+    simulation.set_rules(&[]);
+    simulation.run_for(25 * SECOND);
+    for observer in [0, strip[0]] {
+        assert_eq!(get_domain_replicas(&simulation, observer, &strip), 5);
+    }
+
+    simulation.heal_network();
+    let deadline = simulation.now() + 120 * SECOND;
+    while get_domain_replicas(&simulation, 0, &strip) > 2 {
+        assert!(simulation.now() < deadline, "the published number does not fall");
+        simulation.run_for(SECOND / 10);
+        for cell in &cells {
+            let members = simulation.list_members(cell);
+            let count = members.iter().filter(|member| strip.contains(member)).count();
+            assert!(count <= get_domain_replicas(&simulation, 0, &strip), "{cell}: {members:?}");
+        }
+    }
+}
