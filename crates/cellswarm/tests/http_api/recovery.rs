@@ -100,8 +100,15 @@ async fn refuses_one_of_two_concurrent_runs() {
     let swarm = start_damaged_swarm(3, wipe_disk).await;
     // The command retries until the member tables have converged. No run can start before that.
     swarm.run_command("recover").unwrap();
-    // Otherwise only the second node's run waits for the lost audit cells, and starts too late.
-    wait_until(|| swarm.build_request(1, "POST /v1/recovery").with_body("{}").send().status == 200);
+    assert_concurrent_runs_conflict(&swarm);
+    swarm.run_command("recover --apply").unwrap();
+    assert_complete_recovery(&swarm);
+    // Neither of these finds a lost cell.
+    assert_concurrent_runs_conflict(&swarm);
+}
+
+#[track_caller]
+fn assert_concurrent_runs_conflict(swarm: &Swarm) {
     let requests = [0, 1].map(|index| {
         let request =
             swarm.build_request(index, "POST /v1/recovery").with_body(r#"{"apply":true}"#);
@@ -110,8 +117,6 @@ async fn refuses_one_of_two_concurrent_runs() {
     let runs = requests.map(|request| std::thread::spawn(|| request.send()));
     let responses = runs.map(|run| run.join().unwrap());
     assert!(responses.iter().any(|response| response.status == 409), "{responses:?}");
-    swarm.run_command("recover --apply").unwrap();
-    assert_complete_recovery(&swarm);
 }
 
 #[tokio::test]

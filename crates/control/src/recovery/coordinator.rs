@@ -1,4 +1,4 @@
-//! Orders the steps of a recovery: survey, promise, freeze, survey again, install.
+//! Orders the steps of a recovery: promise, survey, freeze, survey again, install.
 //!
 //! The coordinator stores nothing. Each request is a run with its own generation, and finds the
 //! remaining work in the members' records, so a request after any interruption resumes it.
@@ -67,32 +67,34 @@ impl RecoveryService {
     ) -> Result<(), CellError> {
         let coordinator = Coordinator::new(self, &request.destroyed, deadline)?;
         let reserved_time = deadline.get_remaining_time() / 2;
-        let mut started_run = None;
+        // Even a run that finds nothing to restore must supersede an earlier one, or be refused.
+        let run = if request.apply { Some(coordinator.start_run().await?) } else { None };
+        let mut placement = None;
         while page.next < page.directory_count {
             if page.cells.len() >= PAGE_CELL_COUNT || deadline.get_remaining_time() < reserved_time
             {
-                return Ok(());
+                break;
             }
             let (mut survey, lost_cells) = coordinator.find_lost_cells(page.next).await?;
-            if request.apply && !lost_cells.is_empty() {
-                let Some((run, placement)) = &started_run else {
-                    // Until the promise, another run can change the shard, so the survey is repeated.
-                    started_run = Some(coordinator.start_run().await?);
-                    continue;
+            if let Some(run) = run.filter(|_| !lost_cells.is_empty()) {
+                let placement = match &placement {
+                    Some(placement) => placement,
+                    None => placement.insert(coordinator.build_placement()?),
                 };
-                coordinator.freeze_cells(*run, &survey, &lost_cells).await?;
+                coordinator.freeze_cells(run, &survey, &lost_cells).await?;
                 survey = coordinator.survey_shard(page.next).await?;
-                coordinator.install_cells(*run, placement, &survey, &lost_cells).await?;
+                coordinator.install_cells(run, placement, &survey, &lost_cells).await?;
             }
             page.cells
                 .extend(lost_cells.iter().map(|name| coordinator.describe_cell(&survey, name)));
             page.next += 1;
         }
-        if request.apply {
+        let Some(run) = run else { return Ok(()) };
+        if page.next == page.directory_count {
             coordinator.remove_destroyed_members().await?;
             self.rewrite_system_cells(&coordinator.survivors, deadline).await?;
         }
-        Ok(())
+        coordinator.request_promises(run).await
     }
 
     /// Restores what the catalog and module cells have lost from the copies that every node keeps.
@@ -210,7 +212,7 @@ impl<'a> Coordinator<'a> {
         self.service.swarm.call_members(&self.survivors, &request, self.deadline).await.map(drop)
     }
 
-    async fn start_run(&self) -> Result<(Run, (Placement, RulePlacement)), CellError> {
+    fn build_placement(&self) -> Result<(Placement, RulePlacement), CellError> {
         let members = self.service.swarm.list_remaining_members(&self.destroyed)?;
         let mut zone_members = self.service.placement.list_zone_members();
         for other in &mut zone_members {
@@ -219,19 +221,23 @@ impl<'a> Coordinator<'a> {
             }
         }
         let replica_count = self.service.swarm.get_genesis()?.replica_count;
-        let placement = (
+        Ok((
             Placement::new(&members, replica_count),
             RulePlacement::new(&zone_members, replica_count),
-        );
-        let generations = self
-            .service
-            .swarm
-            .call_members(&self.survivors, &QueryGeneration, self.deadline)
-            .await?;
+        ))
+    }
+
+    async fn start_run(&self) -> Result<Run, CellError> {
+        let generations =
+            self.service.swarm.call_members(&self.survivors, &QueryGeneration, self.deadline).await?;
         let highest_generation = generations.into_iter().map(|(_, generation)| generation).max();
         let run = Run { generation: highest_generation.unwrap_or(0) + 1, nonce: rand::random() };
-        self.service.swarm.call_members(&self.survivors, &run, self.deadline).await?;
-        Ok((run, placement))
+        self.request_promises(run).await.map(|()| run)
+    }
+
+    /// Fails with `conflict` if a member has promised a later run, also when it is repeated.
+    async fn request_promises(&self, run: Run) -> Result<(), CellError> {
+        self.service.swarm.call_members(&self.survivors, &run, self.deadline).await.map(drop)
     }
 
     async fn freeze_cells(
