@@ -128,6 +128,33 @@ def test_a_cut_off_room_keeps_its_entries_through_a_restart(start_swarm):
     assert len(list_entries(office, "--search", "recorder/bed")) == 12
 
 
+def test_entries_of_an_outage_outlast_their_node(start_swarm):
+    swarm = start_swarm(node_count=15, zone_count=3)
+    swarm.run_command("placement add beds --cell recorder/bed* --zone zone-1")
+    swarm.emit_events("bed")
+    room, office = select_zone(swarm, "zone-1"), select_zone(swarm, "zone-2")
+    with cut_off_zones(swarm, ["zone-1"]):
+        for node in room.nodes[:2]:
+            for value in range(6):
+                room.select_node(node).run_command("call recorder/bed record", str(value))
+        # The first node never returns, and the others have only what is on their disks.
+        room.kill_nodes(room.nodes)
+        room.restart_nodes(room.nodes[1:])
+
+    def is_queue_empty(node):
+        status, metrics = room.send_request("GET", "/metrics", node=node)
+        return status == 200 and b"cellswarm_audit_queued_entries 0" in metrics
+
+    wait_until(lambda: all(map(is_queue_empty, room.nodes[1:])))
+    wait_until(lambda: office.run_command("audit")["is_complete"])
+    entries = list_entries(office, "--search", "recorder/bed")
+    assert [it["node"] for it in entries] == [
+        node["name"] for node in room.nodes[1::-1] for _ in range(6)
+    ]
+    # No copy has replaced an entry with an outcome. The last one may not have reached the disk.
+    assert [it["outcome"] for it in entries[1:6]] == ["ok"] * 5
+
+
 def test_a_flood_of_calls_evicts_only_its_own_oldest_entries(swarm):
     script, grower = (create_token(swarm, f"{name} --scope call --audit") for name in "sg")
     assert swarm.send_request("POST", "/v1/cells/recorder/a/record", "1", grower)[0] == 200

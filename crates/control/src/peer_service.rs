@@ -65,6 +65,7 @@ pub enum ServiceId {
     ProbeAddresses = 60,
     CheckAddresses = 61,
     ListAuditEntries = 68,
+    StoreAuditCopy = 69,
     SurveyState = 72,
     ConfirmClaims = 73,
     SurveyFollowers = 74,
