@@ -6,6 +6,7 @@ import signal
 import subprocess
 
 import pytest
+from known_issues import check_known_issue, known_issue
 from support import BINARY
 from upgrades.boards import Boards, repeat_in_thread
 from upgrades.doses import DoseLoad
@@ -40,6 +41,18 @@ def test_upgrade_converts_a_write_after_a_rollback(swarm, header):
     swarm.deploy_source("basin", MILLILITERS)
     volumes = [swarm.call_method(f"basin/{name}", "get") for name in ["written", "read", "idle"]]
     assert volumes == [5000, 2000, 2000]
+
+
+@known_issue("a cell has one stateVersion for all of its keys")
+def test_known_issue_forced_code_leaves_a_key_that_is_converted_twice(swarm):
+    methods = METHODS.replace("  get:", '  name(cell) { cell.state.put("name", "a"); },\n  get:')
+    swarm.deploy_source("basin", HEADER % (2, UPGRADE) + methods)
+    swarm.call_method("basin/a", "set", 2000)
+    swarm.deploy_source("basin", HEADER % (1, "") + methods, "--force")
+    swarm.call_method("basin/a", "name")
+    swarm.deploy_source("basin", HEADER % (2, UPGRADE) + methods)
+    volume = swarm.call_method("basin/a", "get")
+    check_known_issue(volume == 2000, f"2000 ml have become {volume} ml")
 
 
 def test_canary_with_a_new_format_is_ended_by_code_that_converts_back(swarm):
