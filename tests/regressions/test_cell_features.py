@@ -4,7 +4,6 @@ import json
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pytest
-from known_issues import check_known_issue, known_issue
 from support import wait_until
 
 VALVE = """export const readOnly = ["list"], privateMethods = %s;
@@ -123,7 +122,40 @@ def test_the_reading_of_a_replaced_sensor_has_a_cause_of_its_own(swarm):
     assert old_cause != new_cause
 
 
-@known_issue("a cause ID depends only on the cell, the message ID, the method and the payload")
-def test_known_issue_an_equal_reading_after_a_reset_has_a_cause_of_its_own(swarm):
-    old_cause, new_cause = list_causes_around_a_reset(swarm, 6.2, 6.2)
-    check_known_issue(old_cause != new_cause, "two readings share a cause ID")
+def send_audited_call(swarm, method, payload):
+    """Returns the reply's payload and its Cell-Cause-Id."""
+    headers = {**MESSAGE_ID, "Cell-Audit": "true", "Authorization": f"Bearer {swarm.token}"}
+    url = f"{swarm.nodes[0]['url']}/v1/cells/valve/a/{method}"
+    with urlopen(Request(url, json.dumps(payload).encode(), headers)) as response:
+        return json.load(response), response.headers["Cell-Cause-Id"]
+
+
+def list_audit_outcomes(swarm, cause_id):
+    return [it["outcome"] for it in swarm.run_command(f"audit --cause {cause_id}")["entries"]]
+
+
+def test_an_equal_reading_after_a_reset_has_a_cause_of_its_own(swarm):
+    cause_ids = []
+    for _ in range(3):
+        cause_id, header = send_audited_call(swarm, "identify", 6.2)
+        assert header == cause_id and cause_id not in cause_ids
+        cause_ids.append(cause_id)
+        # The reset of another sender does not change what a retry reports.
+        assert send_call(swarm, "open", None, {**MESSAGE_ID, "Cell-Sender": "other"})[0] == 200
+        swarm.run_command(RESET_COMMAND.replace("probe", "other"))
+        assert send_audited_call(swarm, "identify", 6.2) == (cause_id, cause_id)
+        swarm.run_command(RESET_COMMAND)
+    expected = [["duplicate", "ok"]] * len(cause_ids)
+    wait_until(lambda: [list_audit_outcomes(swarm, it) for it in cause_ids] == expected)
+
+
+def test_a_deferred_reply_after_a_reset_names_the_cause_of_its_run(swarm):
+    headers = []
+    with ThreadPoolExecutor() as executor:
+        for count in [1, 2]:
+            call = executor.submit(send_audited_call, swarm, "ask", 60_000)
+            wait_until(lambda count=count: len(swarm.call_method("valve/a", "list")) == count)
+            swarm.call_method("valve/a", "answer", swarm.call_method("valve/a", "list")[-1])
+            headers.append(int(call.result()[1], 16))
+            swarm.run_command(RESET_COMMAND)
+    assert headers[1] == (headers[0] + 1) % 2**64

@@ -184,6 +184,7 @@ impl ResponseCodec {
             version: decode_next(&mut reader.content)?,
             host: self.host,
             is_duplicate: reader.flags & IS_DUPLICATE != 0,
+            reset_count: 0,
             body: reader.content.to_vec().into(),
         };
         Ok(Some((reader.tag, Ok(response))))

@@ -230,7 +230,7 @@ impl SharedState {
             queue.backpressure.is_node_overloaded().then_some(ErrorCode::Overloaded);
         drop(queue);
         self.health.record_response(error.map(|error| error.code).or(overload_code));
-        let result = result.map(|Response { version, host, is_duplicate, body }| Reply {
+        let result = result.map(|Response { version, host, is_duplicate, body, .. }| Reply {
             body,
             version,
             host: Some(HostId::Replica(host)),

@@ -18,6 +18,17 @@ impl CauseId {
     pub fn from_identity(identity: &impl Serialize) -> Self {
         Self(xxh3_64(&encode(identity)).to_be_bytes())
     }
+
+    /// Turns the ID that the ingress has computed into that of the run. After a reset of a sender, an
+    /// equal message is another one, and only the cell knows the sender's `reset_count`.
+    pub fn add_resets(self, reset_count: u16) -> Self {
+        Self(u64::from_be_bytes(self.0).wrapping_add(reset_count.into()).to_be_bytes())
+    }
+
+    /// True if [`Self::add_resets`] can return `other`.
+    pub fn may_become(self, other: Self) -> bool {
+        u64::from_be_bytes(other.0).wrapping_sub(u64::from_be_bytes(self.0)) <= u16::MAX.into()
+    }
 }
 
 impl fmt::Display for CauseId {

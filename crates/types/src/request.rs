@@ -186,17 +186,40 @@ impl Operation {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "EncodedResponse")]
 pub struct Response {
     /// For a write or its duplicate, the version that it created. For a read, the version that it
     /// saw, which is 0 if the cell does not exist.
     pub version: Version,
     pub host: ReplicaId,
     pub is_duplicate: bool,
+    /// The argument of [`CauseId::add_resets`] for a tracked call. It is 0 for any other request.
+    pub reset_count: u16,
     pub body: Bytes,
 }
 
+/// The version, the host, the flags and the body.
+type EncodedResponse = (Version, ReplicaId, u32, Bytes);
+
+impl From<EncodedResponse> for Response {
+    fn from((version, host, flags, body): EncodedResponse) -> Self {
+        Self { version, host, is_duplicate: flags & 1 != 0, reset_count: (flags >> 1) as u16, body }
+    }
+}
+
+impl Serialize for Response {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.version, self.host, self.encode_flags(), &self.body).serialize(serializer)
+    }
+}
+
 impl Response {
+    /// Packs `is_duplicate` and `reset_count`, so that the latter usually takes no byte.
+    pub fn encode_flags(&self) -> u32 {
+        u32::from(self.reset_count) << 1 | u32::from(self.is_duplicate)
+    }
+
     pub fn decode_body<T: DeserializeOwned>(&self) -> Result<T, CellError> {
         codec::decode(&self.body).map_err(|error| {
             ErrorCode::Unavailable.with_message(format!("response of host {}: {error}", self.host))

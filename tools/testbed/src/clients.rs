@@ -194,7 +194,13 @@ impl Clients {
 fn decode_outcome(command: &Command, result: Result<Reply, ClientError>) -> Outcome {
     match result {
         Ok(Reply { body, version, is_duplicate, .. }) => {
-            let response = Response { version, host: ReplicaId::default(), is_duplicate, body };
+            let response = Response {
+                version,
+                host: ReplicaId::default(),
+                is_duplicate,
+                reset_count: 0,
+                body,
+            };
             Outcome::from_result(command, &Ok(response))
         }
         Err(error) => Outcome::Error(error.get_code()),

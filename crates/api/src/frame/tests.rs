@@ -22,7 +22,13 @@ fn generate_result() -> impl Strategy<Value = CellResult> {
     let fields = (any::<u64>(), 0..3_u64, any::<bool>(), vec(any::<u8>(), 0..300));
     prop_oneof![
         fields.prop_map(|(version, host, is_duplicate, body)| {
-            Ok(Response { version, host: ReplicaId(host), is_duplicate, body: body.into() })
+            Ok(Response {
+                version,
+                host: ReplicaId(host),
+                is_duplicate,
+                reset_count: 0,
+                body: body.into(),
+            })
         }),
         ".{0,80}".prop_map(|message| Err(ErrorCode::Overloaded.with_message(message))),
     ]

@@ -78,6 +78,7 @@ impl MockSwarm {
 
 pub fn respond_with_version(version: u64) -> Step {
     Step::Respond(Ok(Response {
+        reset_count: 0,
         version,
         host: ReplicaId(1),
         is_duplicate: false,

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! An action starts only once its entry is committed, or is on this node's disk until it is. If both
+//! An action starts only once its entry is committed, or is on disk here and at a peer until it is. If both
 //! take too long the action starts anyway, because an operator must be able to act during an outage.
 //! No entry has a request's body.
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use cellswarm_api::AuditEntry;
 use cellswarm_types::audit::{AUDIT_CELL_KIND, AuditKey};
-use cellswarm_types::{CellName, CellResult, ErrorCode, Operation, Request};
+use cellswarm_types::{CauseId, CellName, CellResult, ErrorCode, Operation, Request};
 
 use crate::tokens::TOKEN_SECRET_PREFIX;
 use crate::{Authorizer, Credential, Deadline, Swarm};
@@ -23,6 +23,8 @@ const MAX_TEXT_BYTES: usize = 256;
 /// An action waits for its entry at most this long, and at most a third of its own timeout.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
 const CALL_ACTION: &str = "call";
+const OK_OUTCOME: &str = "ok";
+const DUPLICATE_OUTCOME: &str = "duplicate";
 
 /// What an operator is about to do.
 pub struct Action<'a> {
@@ -44,6 +46,16 @@ pub struct RunningAction {
 
 fn get_audit_cell(index: usize) -> CellName {
     CellName::new_system(AUDIT_CELL_KIND, &index.to_string())
+}
+
+fn parse_cause_id(entry: &AuditEntry) -> Option<CauseId> {
+    entry.cause_id.as_ref()?.parse().ok()
+}
+
+/// True if the action of `entry` can be the cause `id`. Only a reply tells its sender's resets.
+fn may_have_cause(entry: &AuditEntry, id: CauseId) -> bool {
+    let has_reply = matches!(entry.outcome.as_deref(), Some(OK_OUTCOME | DUPLICATE_OUTCOME));
+    parse_cause_id(entry).is_some_and(|own| if has_reply { own == id } else { own.may_become(id) })
 }
 
 /// Truncates `text`, and removes a token that an operator has entered in place of a name or an ID.
@@ -68,7 +80,10 @@ impl RunningAction {
         self.entry.details = sanitize_text(format!("{details} {}", self.entry.details).trim());
     }
 
-    pub fn record_call_result(self, result: &CellResult) {
+    pub fn record_call_result(mut self, result: &CellResult) {
+        if let Some((id, response)) = parse_cause_id(&self.entry).zip(result.as_ref().ok()) {
+            self.entry.cause_id = Some(id.add_resets(response.reset_count).to_string());
+        }
         let is_duplicate = result.as_ref().map(|response| response.is_duplicate);
         self.record_outcome(is_duplicate.map_err(|error| error.code));
     }
@@ -76,8 +91,8 @@ impl RunningAction {
     /// Takes the error, or whether the result was that of an earlier attempt. Does not wait for the log.
     pub fn record_outcome(mut self, is_duplicate: Result<bool, ErrorCode>) {
         let outcome = match is_duplicate {
-            Ok(false) => "ok",
-            Ok(true) => "duplicate",
+            Ok(false) => OK_OUTCOME,
+            Ok(true) => DUPLICATE_OUTCOME,
             Err(code) => code.as_str(),
         };
         self.entry.outcome = Some(outcome.into());
@@ -172,7 +187,7 @@ impl AuditLog {
         let entry = AuditEntry {
             caller: "swarm key".into(),
             action: "init".into(),
-            outcome: Some("ok".into()),
+            outcome: Some(OK_OUTCOME.into()),
             interface: "http".into(),
             ..self.create_audit_entry()
         };

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
 
-use super::get_audit_cell;
+use super::{get_audit_cell, may_have_cause};
 use crate::{AuditLog, Deadline, PeerService, ServiceId};
 
 const DEFAULT_LIMIT: u32 = 200;
@@ -68,9 +68,10 @@ fn matches_query(entry: &AuditEntry, query: &AuditQuery) -> bool {
     let contains_text = |text: &str| entry.action.contains(text) || entry.target.contains(text);
     query.caller.as_ref().is_none_or(|caller| entry.caller == *caller)
         && query.search.as_deref().is_none_or(contains_text)
-        && query.cause.as_ref().is_none_or(|cause| {
-            entry.cause_id.as_ref().is_some_and(|id| id.eq_ignore_ascii_case(cause))
-        })
+        && query
+            .cause
+            .as_ref()
+            .is_none_or(|cause| cause.parse().is_ok_and(|id| may_have_cause(entry, id)))
 }
 
 /// Returns the key after which the page starts.

@@ -66,7 +66,13 @@ fn add_bundles(golden: &mut GoldenFile) {
             request: Request { message_id, ..Request::new("kv/a".parse().unwrap(), operation) },
         });
         let (version, body) = (2 * counter, "body".into());
-        let response = Response { version, host: ReplicaId(4), is_duplicate: counter < 300, body };
+        let response = Response {
+            version,
+            host: ReplicaId(4),
+            is_duplicate: counter < 300,
+            reset_count: 0,
+            body,
+        };
         let reply = ForwardedReply {
             number,
             return_path: Default::default(),

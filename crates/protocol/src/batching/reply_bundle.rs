@@ -15,7 +15,8 @@ struct SharedFields {
     boot_count: u64,
     host: ReplicaId,
     feedback: Feedback,
-    is_duplicate: bool,
+    /// See [`Response::encode_flags`].
+    flags: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,8 +61,8 @@ impl ReplyBundler {
 
     fn append_entry(&mut self, reply: &ForwardedReply, response: &Response) {
         let (RequestNumber { boot_count, counter }, feedback) = (reply.number, reply.feedback);
-        let Response { version, host, is_duplicate, .. } = *response;
-        let shared = SharedFields { boot_count, host, feedback, is_duplicate };
+        let Response { version, host, .. } = *response;
+        let shared = SharedFields { boot_count, host, feedback, flags: response.encode_flags() };
         let previous =
             std::mem::replace(&mut self.previous, PreviousReply { shared, counter, version });
         let header = ReplyHeader {
@@ -85,8 +86,8 @@ pub(super) fn decode_replies(mut input: &[u8]) -> impl Iterator<Item = Forwarded
             counter: previous.counter.wrapping_add_signed(header.counter_step),
             version: previous.version.wrapping_add_signed(header.version_step),
         };
-        let SharedFields { boot_count, host, feedback, is_duplicate } = previous.shared;
-        let response = Response { version: previous.version, host, is_duplicate, body };
+        let SharedFields { boot_count, host, feedback, flags } = previous.shared;
+        let response = Response::from((previous.version, host, flags, body));
         Some(ForwardedReply {
             number: RequestNumber { boot_count, counter: previous.counter },
             return_path,

@@ -1,5 +1,7 @@
 //! Prepares a handler's run, and applies all of its effects or none.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cellswarm_types::history::check_series_changes;
 use cellswarm_types::{
@@ -8,7 +10,7 @@ use cellswarm_types::{
 };
 
 use super::timers::RetryCondition;
-use super::{MetadataKey, Transaction};
+use super::{MetadataKey, Transaction, count_sender_resets};
 
 /// Error messages are stored in replies and events, so they are truncated to this length.
 const MAX_ERROR_MESSAGE_BYTES: usize = 2048;
@@ -22,7 +24,16 @@ impl Transaction<'_> {
                 source: Some(send.source.clone()),
                 cause: request.get_cause().cloned(),
             },
-            _ => MessageContext::from_call(request.get_cause(), self.clock.calendar.unix_ms),
+            _ => {
+                let mut message =
+                    MessageContext::from_call(request.get_cause(), self.clock.calendar.unix_ms);
+                if let Some(cause) = &mut message.cause
+                    && let reset_count @ 1.. = count_sender_resets(self.value, request)
+                {
+                    Arc::make_mut(cause).id = cause.id.add_resets(reset_count);
+                }
+                message
+            }
         }
     }
 

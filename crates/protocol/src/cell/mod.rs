@@ -57,6 +57,7 @@ pub(crate) use forecast::ForecastIds;
 pub(crate) use operations::{Answer, Step};
 use send_cycles::{CycleResolution, DetectedCycle, WaitState};
 pub(crate) use sender_cache::SenderCache;
+pub(crate) use sender_reset::count_sender_resets;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +108,8 @@ enum MetadataKey {
     // The keys of `cellswarm_types::history` start with 70 and 71.
     /// The first byte of the key of a call whose reply is deferred.
     PendingReply = 72,
+    /// The first byte of the key of a count of senders' resets.
+    SenderResets = 79,
     DeletedEvents = 62,
     /// The first byte of the key of each error record.
     Errors = 16,

@@ -27,10 +27,10 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
-    pub fn into_result(self, host: ReplicaId) -> CellResult {
+    pub fn into_result(self, host: ReplicaId, reset_count: u16) -> CellResult {
         let Self { version, is_duplicate, result } = self;
         result
-            .map(|body| Response { version, host, is_duplicate, body })
+            .map(|body| Response { version, host, is_duplicate, reset_count, body })
             .map_err(|error| CellError { is_duplicate, ..error })
     }
 }

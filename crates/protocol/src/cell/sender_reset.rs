@@ -1,10 +1,32 @@
 //! Lets an operator remove a sender's entry, so that a replaced device can use its sequences again.
 
-use cellswarm_types::{CellError, ErrorCode, MessageId, Section, SenderId};
+use cellswarm_types::{
+    CellError, ErrorCode, MessageId, Operation, Request, Section, SenderId, SenderKind, Value,
+};
 
-use super::Transaction;
 use super::sender_compaction::{EvictionClass, get_sender_key};
 use super::sender_entry::SenderEntry;
+use super::{MetadataKey, Transaction, decode_entry};
+
+/// Bounds a cell's counts. Senders whose IDs are congruent modulo this share one.
+const MAX_RESET_COUNTERS: u64 = 4096;
+
+fn build_reset_key(sender: SenderId) -> [u8; 3] {
+    let [low, high, ..] = (sender.0 % MAX_RESET_COUNTERS).to_le_bytes();
+    [MetadataKey::SenderResets as u8, low, high]
+}
+
+fn read_reset_count(value: &Value, sender: SenderId) -> u16 {
+    value[Section::Metadata].get(&build_reset_key(sender)).map_or(0, decode_entry::<u64>) as u16
+}
+
+/// Counts the resets of the client that has made the call `request`. Returns 0 for another operation.
+pub(crate) fn count_sender_resets(value: &Value, request: &Request) -> u16 {
+    let mut ids = request.message_id.iter().chain(request.original_id.as_deref());
+    ids.find(|id| id.kind == SenderKind::Client)
+        .filter(|_| matches!(request.operation, Operation::Call { .. }))
+        .map_or(0, |id| read_reset_count(value, id.sender))
+}
 
 impl Transaction<'_> {
     /// Removes the plain senders among `senders`, and returns their highest sequence.
@@ -20,6 +42,8 @@ impl Transaction<'_> {
             {
                 highest_sequence = highest_sequence.max(Some(entry.get_highest_sequence()));
                 self.remove_sender(&key, &mut entry);
+                let count = u64::from(read_reset_count(self.value, sender)) + 1;
+                self.put_encoded(Section::Metadata, &build_reset_key(sender), &count);
             }
         }
         highest_sequence.ok_or_else(|| {

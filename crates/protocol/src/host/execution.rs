@@ -12,7 +12,7 @@ use cellswarm_types::{
 use super::{Host, PendingWork};
 use crate::cell::backup_snapshot::get_backup_number;
 use crate::cell::timers::Firing;
-use crate::cell::{Answer, NodeView, Step, Transaction};
+use crate::cell::{Answer, NodeView, Step, Transaction, count_sender_resets};
 use crate::context::{Context, ENGINE_RETRY_INTERVAL, RunOwner, is_engine_failure};
 use crate::inbound_request::{InboundRequest, compute_max_run_delay};
 use crate::record::ReplicaRecord;
@@ -374,9 +374,13 @@ impl Host {
             Step::Run(invocation) => {
                 return self.start_job(context, record, queue, Job::Request(inbound), invocation);
             }
-            Step::Answer(answer) => {
-                self.withhold_answer(context, inbound, answer, self.version > previous_version)
-            }
+            Step::Answer(answer) => self.withhold_answer(
+                context,
+                record,
+                inbound,
+                answer,
+                self.version > previous_version,
+            ),
             Step::AwaitPredecessor { last_sequence } => {
                 self.reorder_buffer.hold_request(context, inbound, last_sequence)
             }
@@ -475,7 +479,13 @@ impl Host {
                 let answer = self.transact(context, record, |transaction| {
                     transaction.finish_request(request, outcome)
                 });
-                self.withhold_answer(context, inbound, answer, self.version > previous_version);
+                self.withhold_answer(
+                    context,
+                    record,
+                    inbound,
+                    answer,
+                    self.version > previous_version,
+                );
             }
             Job::Timer(firing) => {
                 let dry_run = self.transact(context, record, |transaction| {
@@ -494,13 +504,17 @@ impl Host {
     fn withhold_answer(
         &mut self,
         context: &mut Context,
+        record: &ReplicaRecord,
         mut inbound: InboundRequest,
         answer: Answer,
         is_write: bool,
     ) {
+        let request = &inbound.forwarded.request;
+        let value = request.get_cause().and_then(|_| record.get_partial_value());
+        let reset_count = value.map_or(0, |value| count_sender_resets(value, request));
         inbound.feedback = self.admission.record_answer(context, &inbound);
         if let Some(error) = answer.result.as_ref().err().filter(|error| error.is_pending_reply()) {
-            self.add_reply_waiter(context.now, &inbound, error);
+            self.add_reply_waiter(context.now, &inbound, error, reset_count);
         }
         let statistics = &mut context.node.statistics;
         statistics.duplicates_total += u64::from(answer.is_duplicate);
@@ -511,7 +525,7 @@ impl Host {
         // A stored reply depends only on the version that stored it.
         let read_version =
             if answer.is_duplicate { answer.version.min(self.version) } else { self.version };
-        let result = answer.into_result(context.settings.replica);
+        let result = answer.into_result(context.settings.replica, reset_count);
         if is_write {
             statistics.writes_total += 1;
             self.gate.withhold_write(inbound, self.version, result);

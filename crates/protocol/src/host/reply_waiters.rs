@@ -22,6 +22,7 @@ struct Waiter {
     key: InboundKey,
     deadline: Timestamp,
     is_duplicate: bool,
+    reset_count: u16,
     /// With the version that stores it.
     outcome: Option<(Version, CellResult)>,
 }
@@ -36,6 +37,7 @@ impl Host {
         now: Timestamp,
         inbound: &InboundRequest,
         answer: &CellError,
+        reset_count: u16,
     ) {
         let Some(message_id) = inbound.forwarded.request.message_id else { return };
         let (key, deadline) = (inbound.get_key(), inbound.get_deadline());
@@ -43,7 +45,14 @@ impl Host {
         waiters.retain(|waiter| waiter.key != key && waiter.deadline > now);
         if waiters.len() < MAX_WAITER_COUNT {
             let is_duplicate = answer.sequence.is_some();
-            waiters.push(Waiter { message_id, key, deadline, is_duplicate, outcome: None });
+            waiters.push(Waiter {
+                message_id,
+                key,
+                deadline,
+                is_duplicate,
+                reset_count,
+                outcome: None,
+            });
         }
     }
 
@@ -60,7 +69,7 @@ impl Host {
             {
                 let answer =
                     Answer { version, is_duplicate: waiter.is_duplicate, result: result.clone() };
-                waiter.outcome = Some((version, answer.into_result(host)));
+                waiter.outcome = Some((version, answer.into_result(host, waiter.reset_count)));
             }
         }
     }

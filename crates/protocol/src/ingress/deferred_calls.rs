@@ -51,7 +51,7 @@ impl Ingress {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         if pending.deferral.is_none() {
             let (host, body) = (context.local_replica(), Default::default());
-            let response = Response { version: 0, host, is_duplicate: false, body };
+            let response = Response { version: 0, host, is_duplicate: false, reset_count: 0, body };
             self.admission.finish_request(context.now, counter, pending, &Ok(response));
             pending.permit = None;
             pending.deferral = Some(DeferredCall { is_duplicate: answer.sequence.is_some() });

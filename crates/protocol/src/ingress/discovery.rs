@@ -369,6 +369,7 @@ impl Ingress {
             version: 0,
             host,
             is_duplicate: false,
+            reset_count: 0,
             body: effects.reply,
         });
         self.complete_request(context, replicas, counter, result);

@@ -96,6 +96,7 @@ fn convert_reply(state: &ServerState, reply: Response, cause_id: Option<CauseId>
     if let Some(host_name) = state.get_host_name(reply.host) {
         response_headers.insert(headers::HOST, host_name);
     }
+    let cause_id = cause_id.map(|id| id.add_resets(reply.reset_count));
     if let Some(id) = cause_id.and_then(|id| id.to_string().try_into().ok()) {
         response_headers.insert(headers::CAUSE_ID, id);
     }

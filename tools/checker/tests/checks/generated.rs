@@ -34,8 +34,13 @@ impl ReferenceCell {
         let length = stored.as_array().map(Vec::len);
         let body =
             json!({ "value": stored, "swapped": is_swapped, "length": length }).to_string().into();
-        let response =
-            Response { version: self.version, host: ReplicaId(1), is_duplicate: false, body };
+        let response = Response {
+            version: self.version,
+            host: ReplicaId(1),
+            is_duplicate: false,
+            reset_count: 0,
+            body,
+        };
         Outcome::from_result(command, &Ok(response))
     }
 }
