@@ -18,7 +18,7 @@ Only the chosen ones were built.
 | | **Before it, and again with the outcome** | One more commit of latency. The second write is not awaited. |
 | Without a majority? | Refuse the action | A cut-off room could not stop a pump |
 | | A log cell in each zone | Helps no minority without zones. A dark room hides its entries from every reader, and a renamed zone loses them. |
-| | **The node's own disk, until the cell answers** | Readers also ask the live nodes for their queues. An entry is lost only if its node's disk is lost during the outage. |
+| | **The node's own disk, until the cell answers** | Readers also ask the live nodes for their queues. At first an entry was lost with that disk, so two peers now hold [copies](#copies). |
 | How does it get there? | A send from the target cell | Most actions have no cell, system cells run no code, and the target's outbox would fill in an outage |
 | | **`Transact` without conditions** | The key has the time and a random number, so a repeat changes nothing |
 | Bound | The writer trims after `state_too_large` | 2 MiB in each cell, on boards that have 3 MiB to spare, and two more round trips |
@@ -33,6 +33,12 @@ Keys are in the order of swarm time, because an operator can set calendar time b
 A call's entry has the cause ID that `track_cause` gives its request. So an audited call is tracked even in a type that reads no causes, and its events name the entry.
 
 The first version showed the retry of a dose as a second `ok`. A screenshot of the dashboard's test showed two doses where one had run, so a retry is now `duplicate`.
+
+## Copies
+
+A node that falls back to its disk also sends the entry to two live peers, which queue it like their own. A copy lacks the outcome, and may be committed after the
+entry that has it. So a copy is written alone, on the condition that its key is absent. Sending the outcome too would not remove that race. Copies may fill only half of a queue, so
+that one busy node cannot cost its peers their own entries. `test_entries_of_an_outage_outlast_their_node` kills a cut-off room, and restarts all but one node.
 
 ## Measurements
 
@@ -58,3 +64,6 @@ The first version showed the retry of a dose as a second `ok`. A screenshot of t
 `refuses_one_of_two_concurrent_runs` starts two recoveries together, and expects a `conflict`. With the audit cells lost too, one run could start later, and then found nothing
 to recover: that happened in 2 of 7 runs. A first change repeated the test until one was refused. A second reader found that weaker, so it was undone.
 The test now makes a dry run through both nodes first, and keeps its assertion. The reader also found the manual's promise wider than the code: a run that restores nothing is never refused.
+
+A third reader found that dry run a weakening too: it removed the one schedule in which the promise failed. Each request with `apply` now gets its promises before its first survey, and
+asks for them again at its end. The dry run is gone, so the test is that of 0.5.0 again. It then starts two more runs that find nothing to restore, and expects a `conflict` there too.

@@ -55,7 +55,8 @@ After a rollback without a hook, earlier code wrote 5 liters under version 2, an
 | **Refuse the deployment, and go back with a higher version and a hook** | The first wrong answer comes when the earlier code *reads* 2,000 as liters, so only this prevents it. |
 
 With `--force` the operator states that the earlier code can use the state. Its first change then stores its version.
-If that statement is false, keys that it did not write are converted twice.
+If that statement is false, keys that it did not write are converted twice. No rule can tell which format those keys have, so this stays a known issue, with
+the test `converted_twice`.
 
 ## Open
 

@@ -37,6 +37,21 @@ reading, not that of the send. `source` and `kind` tell the last step. An event 
 The engine returns the cause with a run's outcome. So a chain can start inside a run, when a handler reads the message of an
 untracked send, and the protocol needs no knowledge of which types track. A prepared run is used only for an equal message.
 
+## After a reset
+
+After `client reset-sequence`, an equal reading had the old one's ID. The ingress computes the ID, for the audit log and the reply's header, and only the cell knows of resets.
+
+| Option | Verdict |
+| --- | --- |
+| A random ID for each attempt | A retry's header and audit entry would name a run that never happened, unless each stored reply kept 8 more bytes |
+| A count of resets in the catalog | It grows with every replaced sensor, a cut-off room could not reset, and a node with an older catalog would still repeat the ID |
+| The host refuses an outdated count, and the ingress repeats the call | A second round trip for every reading of a replaced sensor |
+| **The cell adds the sender's count to the ID, and the reply has the count** | It shares a varint with `is_duplicate`, so no golden bytes changed |
+
+A cell has at most 4,096 counts, by the sender's ID modulo that. With one count for the cell, another sender's reset would change the header of a retry.
+An audit entry is written before the run, and is corrected by the reply. One without a reply, as for MQTT, matches the 65,536 IDs from its own on.
+The strip-loss test of `examples/room` found 719 IDs for 720 readings before this change.
+
 ## Private methods
 
 The engine checks them, with the deployment that runs, and the ingress also refuses calls, so that they create no cell.

@@ -18,7 +18,7 @@ Each test failed before its fix. The first is a scripted test, and the others ar
 | 3 of 256 waiting calls got `already_applied` in place of their replies, with no fault. | One run gave more replies than a cell stores for one sender. A poll during its commit got that error, and the host released it just before the pushed reply. | `poll_during_the_commit` |
 | A reset of a sender discarded the only record that its waiting call had run. By the code, the ingress's next poll then runs the call again, and a new call with that ID can get the old one's reply. | The reset ignored pending replies. It is now refused while one is pending. | `reset_does_not_repeat` |
 | Any administrative request with `?dry_run=true` had no audit entry, although only two routes honour that option. A token was revoked without a trace. | The exemption ignored the route. | `ignored_dry_run_option` |
-| After a reset, each reading had the cause ID of the old sensor's reading with that sequence. | The ID was a hash of only the cell and the message ID. It now includes the method and the payload. | `replaced_sensor_has_a_cause` |
+| After a reset, each reading had the cause ID of the old sensor's reading with that sequence. | The ID was a hash of only the cell and the message ID. It now includes the method and the payload, and [the sender's resets](causes.md#after-a-reset). | `replaced_sensor_has_a_cause` |
 | Audited HTTP calls could hold all of a node's connections, and any token can send `Cell-Audit`. | They bypassed the division of HTTP calls among cells. | `leave_connections_for_others` |
 | A route could name a private method, and making a method private needed no `--force`. | Both checks compared only names. | `route_cannot_name`, `private_needs_force` |
 
@@ -28,9 +28,6 @@ My first two scripted tests of the first bug passed without the fix. Both droppe
 confirmation that a poll's answer needs. The bug needs that confirmation before the commit, so the test now delays only the votes.
 
 ## Open
-
-A reading after a reset still shares its cause ID with the old sensor's, if their sequences and payloads are equal. The ingress computes the ID, for the
-audit log and the reply's header, and only the cell knows of resets.
 
 A pushed reply that is lost, or that a poll's answer overtakes in the network, is read from the sender's stored replies. It can then be `already_applied`, as for any late retry.
 

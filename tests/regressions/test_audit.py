@@ -149,10 +149,10 @@ def test_entries_of_an_outage_outlast_their_node(start_swarm):
     wait_until(lambda: office.run_command("audit")["is_complete"])
     entries = list_entries(office, "--search", "recorder/bed")
     assert [it["node"] for it in entries] == [
-        node["name"] for node in room.nodes[1::-1] for _ in range(6)
+        node["name"] for node in room.nodes[:2] for _ in range(6)
     ]
     # No copy has replaced an entry with an outcome. The last one may not have reached the disk.
-    assert [it["outcome"] for it in entries[1:6]] == ["ok"] * 5
+    assert [it["outcome"] for it in entries[6:11]] == ["ok"] * 5
 
 
 def test_a_flood_of_calls_evicts_only_its_own_oldest_entries(swarm):

@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from urllib.request import Request, urlopen
 
 import pytest
 from support import wait_until
@@ -150,12 +151,14 @@ def test_an_equal_reading_after_a_reset_has_a_cause_of_its_own(swarm):
 
 
 def test_a_deferred_reply_after_a_reset_names_the_cause_of_its_run(swarm):
-    headers = []
+    headers, answered_ids = [], set()
     with ThreadPoolExecutor() as executor:
-        for count in [1, 2]:
+        for _ in range(2):
             call = executor.submit(send_audited_call, swarm, "ask", 60_000)
-            wait_until(lambda count=count: len(swarm.call_method("valve/a", "list")) == count)
-            swarm.call_method("valve/a", "answer", swarm.call_method("valve/a", "list")[-1])
+            wait_until(lambda: len(swarm.call_method("valve/a", "list")) > len(answered_ids))
+            [reply_id] = set(swarm.call_method("valve/a", "list")) - answered_ids
+            answered_ids.add(reply_id)
+            swarm.call_method("valve/a", "answer", reply_id)
             headers.append(int(call.result()[1], 16))
             swarm.run_command(RESET_COMMAND)
     assert headers[1] == (headers[0] + 1) % 2**64

@@ -188,6 +188,9 @@ async fn recovers_a_value_above_the_size_limit_of_a_peer_call() {
     store.append_record(&LogRecord::Update { cell, update });
     store.sync_log().unwrap();
     drop(store);
+    // A process that another test is spawning has the directory's lock until its `exec`.
+    let directory = std::fs::File::open(swarm.cluster.nodes[0].data_directory()).unwrap();
+    directory.lock().and_then(|()| directory.unlock()).unwrap();
 
     start_stopped_nodes(&mut swarm);
     let cells = list_lost_cells(&swarm, "recover --apply");

@@ -228,8 +228,11 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn start_run(&self) -> Result<Run, CellError> {
-        let generations =
-            self.service.swarm.call_members(&self.survivors, &QueryGeneration, self.deadline).await?;
+        let generations = self
+            .service
+            .swarm
+            .call_members(&self.survivors, &QueryGeneration, self.deadline)
+            .await?;
         let highest_generation = generations.into_iter().map(|(_, generation)| generation).max();
         let run = Run { generation: highest_generation.unwrap_or(0) + 1, nonce: rand::random() };
         self.request_promises(run).await.map(|()| run)
