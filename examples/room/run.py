@@ -21,6 +21,9 @@ from simulation import Endpoint, Room
 BEDS = [f"{number:02}" for number in range(1, 13)]
 STEP_SECONDS = 0.25
 STEPS_PER_READING = 8
+STEPS_PER_INSPECTION = 40
+STEPS_PER_FAILURE = 240
+FIRST_FAILURE_STEP = 24
 PH_DRIFT_PER_STEP = 0.004
 PH_DROP_PER_PUMP_STEP = 0.25
 
@@ -52,8 +55,20 @@ def print_post(path: str, _key: str | None, body: Any) -> None:
             )
 
 
+def inspect_room(room: Room) -> None:
+    levels = sorted(room.panel.levels.items())
+    print("panel " + " ".join(f"{bed}={ph:.1f}" for bed, ph in levels), flush=True)
+    # A command prints its own error, and the next inspection repeats it.
+    with contextlib.suppress(subprocess.CalledProcessError):
+        for client_id in room.replace_broken_devices():
+            print(f"new   {client_id} replaces a broken device", flush=True)
+
+
 def simulate_beds(room: Room, duration_seconds: float) -> None:
-    """The pH of each bed rises until its pump runs. The first bed starts above the alarm limit."""
+    """The pH of each bed rises until its pump runs. The first bed starts above the alarm limit.
+
+    Every minute, one sensor and one pump break.
+    """
     levels = {bed: random.uniform(5.8, 6.5) for bed in BEDS} | {BEDS[0]: 7.8}
     end_time, step = time.monotonic() + duration_seconds, 0
     while time.monotonic() < end_time:
@@ -63,6 +78,11 @@ def simulate_beds(room: Room, duration_seconds: float) -> None:
             if step % STEPS_PER_READING == 0:
                 room.sensors[bed].publish_reading(round(random.gauss(levels[bed], 0.02), 2))
         step += 1
+        if step % STEPS_PER_FAILURE == FIRST_FAILURE_STEP:
+            for devices in [room.sensors, room.pumps]:
+                devices[random.choice(BEDS[1:])].close_connection()
+        if step % STEPS_PER_INSPECTION == 0:
+            inspect_room(room)
         time.sleep(STEP_SECONDS)
 
 

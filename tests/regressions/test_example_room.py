@@ -25,6 +25,8 @@ READING_INTERVAL_SECONDS = 0.25
 # The doses cross the limit of the tank's page, which is 500 ml.
 TANK_MILLILITERS = 520
 MAX_PH, ALARM_PH = 6.5, 7.5
+# The devices of this bed are replaced before the reading with this index.
+REPAIRED_BED, REPAIR_INDEX = "07", 2 * READING_COUNT // 3
 
 specification = importlib.util.spec_from_file_location("room", EXAMPLE_DIRECTORY / "simulation.py")
 specification.loader.exec_module(simulation := importlib.util.module_from_spec(specification))
@@ -96,8 +98,28 @@ def check_causes(record):
         yield f"wrong tank level {record.tank_level} after {dosed_milliliters} ml"
 
 
+def check_devices(record):
+    if record.panel_levels != {bed: readings[-1] for bed, readings in record.readings.items()}:
+        yield f"wrong panel {record.panel_levels}"
+    cause_ids = {event["cause_id"] for event in record.events if event["event"] == "reading"}
+    if len(cause_ids) != len(BEDS) * READING_COUNT:
+        yield f"wrong count of the readings' cause IDs: {len(cause_ids)}"
+    if record.session_present_flags[:1] != [False]:
+        yield f"wrong session of the new pump: {record.session_present_flags}"
+    actions = {
+        (it["action"], it["target"]) for it in record.repair_entries if it["outcome"] == "ok"
+    }
+    expected = {
+        ("client reset-sequence", f"bed/{REPAIRED_BED}"),
+        ("client delete", f"pump-{REPAIRED_BED}"),
+    }
+    if actions != expected:
+        yield f"wrong audit entries of the repair: {actions}"
+
+
 def list_violations(record):
-    return [*check_pages(record), *check_history(record), *check_causes(record)]
+    checks = [check_pages, check_history, check_causes, check_devices]
+    return [violation for check_record in checks for violation in check_record(record)]
 
 
 CORRUPTIONS = {
@@ -116,6 +138,10 @@ CORRUPTIONS = {
         {**next(event for event in it.events if event["event"] == "dose"), "token": "repeated"}
     ),
     "wrong tank level": lambda it: setattr(it, "tank_level", it.tank_level - 1),
+    "wrong panel": lambda it: it.panel_levels.update({"03": 0}),
+    "wrong count of the readings": lambda it: [event.update(cause_id=1) for event in it.events],
+    "wrong session": lambda it: it.session_present_flags.insert(0, True),
+    "wrong audit entries of the repair": lambda it: it.repair_entries.clear(),
 }
 
 
@@ -128,6 +154,25 @@ def read_results(room, record):
     record.histories = {bed: read_history(bed) for bed in BEDS}
     record.entries = room.run_command("audit", "--since=1h", "--caller=maria")["entries"]
     record.tank_level = room.run_command("call", "tank/acid", "getLevel")["payload"]
+    record.repair_entries = room.run_command("audit", "--since=1h", "--search=client")["entries"]
+    record.panel_levels = room.panel.levels
+    record.session_present_flags = list(room.pumps[REPAIRED_BED].session_present_flags)
+
+
+def replace_devices(room):
+    """Breaks the devices of REPAIRED_BED once it has every reading, and has them replaced."""
+
+    def count_samples():
+        history = room.run_command("cell", "history", f"bed/{REPAIRED_BED}", "ph", "--since=1h")
+        return sum(sample["count"] for sample in history["samples"])
+
+    wait_until(lambda: count_samples() == REPAIR_INDEX and room.list_offline_clients() == [])
+    devices = [room.sensors[REPAIRED_BED], room.pumps[REPAIRED_BED]]
+    client_ids = [device.client_id for device in devices]
+    for device in devices:
+        device.close_connection()
+    wait_until(lambda: room.list_offline_clients() == client_ids)
+    assert room.replace_broken_devices() == client_ids
 
 
 def test_the_record_is_exact_after_the_loss_of_a_strip(start_swarm):
@@ -135,6 +180,8 @@ def test_the_record_is_exact_after_the_loss_of_a_strip(start_swarm):
     readings = {
         bed: [round(generator.uniform(5.5, 7.8), 2) for _ in range(READING_COUNT)] for bed in BEDS
     }
+    # The first readings of the old and the new sensor then differ in nothing.
+    readings[REPAIRED_BED][REPAIR_INDEX] = readings[REPAIRED_BED][0]
     record = SimpleNamespace(readings=readings, posts=[], events=[], calls=[])
 
     def store_post(path, key, body):
@@ -163,11 +210,18 @@ def test_the_record_is_exact_after_the_loss_of_a_strip(start_swarm):
         try:
             room.call_as_operator("tank/acid", "refill", {"milliliters": TANK_MILLILITERS})
             operators = [executor.submit(dose_repeatedly, cell) for cell in MANUAL_DOSERS]
-            publish_readings(range(READING_COUNT // 3))
+            # The panel connects to the strip that fails.
             strip = swarm.list_replicas("tank/acid")[0]["power"]
+            nodes = sorted(swarm.nodes, key=lambda node: node["power"] != strip)
+            room.panel.close_connection()
+            room.panel = simulation.Panel(room.panel_token, [node["url"] for node in nodes])
+            publish_readings(range(READING_COUNT // 3))
+            wait_until(lambda: len(room.panel.levels) == len(BEDS))
             swarm.kill_nodes([node for node in swarm.nodes if node["power"] == strip])
             earlier_call_count = len(record.calls)
-            publish_readings(range(READING_COUNT // 3, READING_COUNT))
+            publish_readings(range(READING_COUNT // 3, REPAIR_INDEX))
+            replace_devices(room)
+            publish_readings(range(REPAIR_INDEX, READING_COUNT))
             is_finished = True
             for operator in operators:
                 operator.result()
@@ -181,12 +235,8 @@ def test_the_record_is_exact_after_the_loss_of_a_strip(start_swarm):
                 read_results(room, record)
             assert violations == []
 
-            def list_offline_clients():
-                clients = room.run_command("client", "list", "--offline")["clients"]
-                return [client["client_id"] for client in clients]
-
             room.sensors["07"].close_connection()
-            wait_until(lambda: list_offline_clients() == ["probe-07"])
+            wait_until(lambda: room.list_offline_clients() == ["probe-07"])
             wait_until(lambda: not any(pump.is_on for pump in room.pumps.values()))
             with pytest.raises(subprocess.CalledProcessError):
                 room.call_as_operator("doser/07", "stopPump", None)
@@ -209,6 +259,9 @@ def test_one_command_runs_the_room():
             "Dashboard: http",
             "PAGE  bed/01: pH 7.",
             "dose  doser/01: 5 ml for sensors",
+            "panel 01=",
+            "new   probe-",
+            "new   pump-",
         }
         for line in process.stdout:
             missing_prefixes = {text for text in missing_prefixes if not line.startswith(text)}
