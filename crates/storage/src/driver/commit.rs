@@ -19,6 +19,9 @@ use crate::{StorageError, SyncPolicy, WearBudget, lock_mutex};
 /// The log's backlog is checked between commits, and each record is copied into the commit and the
 /// memtable. So a longer queue is written in several commits.
 const MAX_COMMIT_BYTES: u64 = 512 << 10;
+/// The usual interval between the batches of a node that pauses. A commit that is due within it starts at
+/// once, because no further record would join it. The budget is charged the same. See journal/final-rate-runs.md.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_YIELD_DURATION: Duration = Duration::from_micros(500);
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(100);
@@ -122,7 +125,7 @@ impl CommitLoop {
     fn commit_or_wait(&mut self) {
         let unsynced_bytes = self.writer.get_unsynced_bytes();
         if unsynced_bytes == 0 {
-            return self.context.queue.wait_for_commands(1, Duration::MAX);
+            return self.context.queue.wait_for_commands(1, None, Duration::MAX);
         }
         let now = Timestamp::default() + self.start_time.elapsed();
         let delay = if self.has_unsynced_event {
@@ -130,14 +133,15 @@ impl CommitLoop {
         } else {
             self.policy.get_sync_delay(now, unsynced_bytes)
         };
-        if delay.is_zero() {
+        if delay <= BATCH_INTERVAL {
             self.has_unsynced_event = false;
             self.policy.handle_sync(now, unsynced_bytes);
             self.yield_to_loads();
             self.commit_records();
         } else {
             let free_bytes = (IMMEDIATE_COMMIT_BYTES - unsynced_bytes) as usize;
-            self.context.queue.wait_for_commands(free_bytes, delay);
+            let batch_wake_time = Instant::now() + (delay - BATCH_INTERVAL);
+            self.context.queue.wait_for_commands(free_bytes, Some(batch_wake_time), delay);
         }
     }
 

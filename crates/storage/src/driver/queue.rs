@@ -1,7 +1,7 @@
 //! The bounded queue of commands for the commit thread. It wakes that thread only when it can act.
 
 use std::sync::{Condvar, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{Command, QueueFull};
 use crate::lock_mutex;
@@ -15,6 +15,8 @@ struct QueueState {
     payload_bytes: usize,
     /// While the consumer waits: the length of log entries at which it must wake.
     wake_threshold_bytes: Option<usize>,
+    /// While the consumer waits: the time from which any batch wakes it.
+    batch_wake_time: Option<Instant>,
     has_event: bool,
     is_wake_requested: bool,
     is_closed: bool,
@@ -58,7 +60,8 @@ impl CommandQueue {
             }
             state.commands.append(commands);
             state.payload_bytes += payload_bytes;
-            state.is_wake_requested |= has_read;
+            state.is_wake_requested |=
+                has_read || state.batch_wake_time.is_some_and(|time| time <= Instant::now());
             state.has_event |= has_event;
             Ok(())
         })
@@ -96,16 +99,23 @@ impl CommandQueue {
         result
     }
 
-    /// Blocks until `threshold_bytes` of log entries, a load or an event are queued, a wake-up is
-    /// requested, or `timeout` elapses.
-    pub fn wait_for_commands(&self, threshold_bytes: usize, timeout: Duration) {
+    /// Blocks until `threshold_bytes` of log entries, a load or an event are queued, a batch arrives
+    /// from `batch_wake_time` on, a wake-up is requested, or `timeout` elapses.
+    pub fn wait_for_commands(
+        &self,
+        threshold_bytes: usize,
+        batch_wake_time: Option<Instant>,
+        timeout: Duration,
+    ) {
         let mut state = lock_mutex(&self.state);
         state.wake_threshold_bytes = Some(threshold_bytes);
+        state.batch_wake_time = batch_wake_time;
         let (mut state, _) = self
             .condition
             .wait_timeout_while(state, timeout, |state| !state.is_ready(threshold_bytes))
             .expect("a storage thread panicked");
         state.wake_threshold_bytes = None;
+        state.batch_wake_time = None;
         state.is_wake_requested = false;
     }
 
@@ -116,5 +126,39 @@ impl CommandQueue {
         state.payload_bytes = 0;
         std::mem::swap(&mut state.commands, batch);
         std::mem::take(&mut state.has_event)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use cellswarm_types::{CellId, LogRecord};
+
+    use super::*;
+
+    const LONG_TIMEOUT: Duration = Duration::from_secs(600);
+
+    /// Returns true if a small batch ends a wait with `batch_wake_time`.
+    fn is_woken_by_batch(batch_wake_time: Instant) -> bool {
+        let queue = CommandQueue::new(usize::MAX);
+        let is_waiting = || lock_mutex(&queue.state).wake_threshold_bytes.is_some();
+        thread::scope(|scope| {
+            scope.spawn(|| queue.wait_for_commands(4096, Some(batch_wake_time), LONG_TIMEOUT));
+            while !is_waiting() {
+                thread::yield_now();
+            }
+            let record = LogRecord::Tombstone { cell: CellId(1), config: Default::default() };
+            queue.push_commands(&mut vec![Command::Append(record)]).unwrap();
+            let is_woken = !is_waiting();
+            queue.close();
+            is_woken
+        })
+    }
+
+    #[test]
+    fn small_batch_wakes_the_consumer_only_from_the_batch_wake_time() {
+        assert!(is_woken_by_batch(Instant::now()));
+        assert!(!is_woken_by_batch(Instant::now() + LONG_TIMEOUT));
     }
 }
