@@ -29,6 +29,8 @@ pub(crate) type MessageRate = u32;
 /// A busier cell moves only to get away from another such cell, because a hand-over leaves its
 /// successor a backlog.
 pub(crate) const MAX_HANDOVER_RATE: MessageRate = 500;
+/// Up to this many cells with a backlog can share a host and still count as hot.
+const MAX_SHARING_HOT_CELLS: MessageRate = 16;
 /// An election and a load of the value, and both again for the return, in messages of equal CPU time.
 const MOVE_COST: u8 = 10;
 /// Longer than the congestion that the environment reports after a single burst or pause.
@@ -158,7 +160,9 @@ impl HostBalancer {
         self.update_capacity(now);
         self.dedicated_until.take_if(|time| *time <= now);
         let hot_cells = std::mem::take(&mut self.hot_cells);
-        let hot_rate = hot_cells.iter().map(|&(rate, _)| rate).fold(0, MessageRate::saturating_add);
+        let hot_rates = hot_cells.iter().map(|&(rate, _)| rate);
+        let hot_rate =
+            hot_rates.filter(|&rate| rate > MAX_HANDOVER_RATE).fold(0, MessageRate::saturating_add);
         if hot_rate > 0 {
             self.hosts_hot_cell_until = now + DEDICATION_TIMEOUT;
         }
@@ -183,8 +187,12 @@ impl HostBalancer {
         (message_count * 1000 / (self.pass_duration.as_millis() as u64).max(1)) as MessageRate
     }
 
-    pub fn record_hot_cell(&mut self, cell: CellId, rate: MessageRate) {
-        self.hot_cells.push((rate, cell));
+    /// Notes a hosted cell that is too busy for [`Self::record_movable_cell`]. A saturated host serves
+    /// less than it is offered, so a cell with a large share of its `rate` also counts as hot.
+    pub fn record_busy_cell(&mut self, cell: CellId, rate: MessageRate) {
+        if rate > MAX_HANDOVER_RATE.min(self.hosted_rate / MAX_SHARING_HOT_CELLS) {
+            self.hot_cells.push((rate, cell));
+        }
     }
 
     /// Adds a cell's `message_count` of the last pass to its `congested_count`. That count outlasts a gap in
@@ -277,16 +285,20 @@ impl HostBalancer {
         self.declined_at.contains_key(&peer)
     }
 
-    /// Returns all `hot_cells` but the busiest, if they keep this node congested. No member accepts two.
+    /// Returns all `hot_cells` but the busiest, while this node is congested. No member accepts two above
+    /// [`MAX_HANDOVER_RATE`], so those move at most once, and need not wait for the congestion to last.
     fn select_hot_cells(
         &self,
         now: Timestamp,
         mut hot_cells: Vec<(MessageRate, CellId)>,
     ) -> Vec<(MessageRate, CellId)> {
-        let is_congested =
-            self.congested_since.is_some_and(|time| now - time >= MIN_CONGESTION_DURATION);
         hot_cells.sort_unstable();
-        hot_cells.truncate(if is_congested { hot_cells.len().saturating_sub(1) } else { 0 });
+        hot_cells.pop();
+        hot_cells.retain(|&(rate, _)| {
+            self.congested_since.is_some_and(|time| {
+                rate > MAX_HANDOVER_RATE || now - time >= MIN_CONGESTION_DURATION
+            })
+        });
         hot_cells
     }
 
@@ -367,16 +379,19 @@ mod tests {
     }
 
     #[test]
-    fn lasting_congestion_moves_all_hot_cells_but_the_busiest_and_no_member_takes_two() {
+    fn congestion_moves_all_hot_cells_but_the_busiest_and_no_member_takes_two() {
         let (mut host, start_time) = (HostBalancer::default(), Timestamp::default());
-        host.record_load(start_time, true, false, 1.0);
-        let hot_cells = [(900, CellId(1)), (3000, CellId(2)), (800, CellId(3))];
-        let mut start_pass = |time| {
-            hot_cells.into_iter().for_each(|(rate, cell)| host.record_hot_cell(cell, rate));
+        let hot_cells = [(900, CellId(1)), (3000, CellId(2)), (400, CellId(3))];
+        let mut start_pass = |time, is_congested| {
+            host.record_load(time, is_congested, false, 1.0);
+            hot_cells.into_iter().for_each(|(rate, cell)| host.record_busy_cell(cell, rate));
             host.start_pass(time, 0)
         };
-        assert_eq!(start_pass(start_time + MIN_CONGESTION_DURATION / 2), []);
-        assert_eq!(start_pass(start_time + MIN_CONGESTION_DURATION), [hot_cells[2], hot_cells[0]]);
+        assert_eq!(start_pass(start_time, false), []);
+        assert_eq!(start_pass(start_time, true), [hot_cells[0]]);
+        assert_eq!(start_pass(start_time + MIN_CONGESTION_DURATION / 2, true), [hot_cells[0]]);
+        let cells = start_pass(start_time + MIN_CONGESTION_DURATION, true);
+        assert_eq!(cells, [hot_cells[2], hot_cells[0]]);
         let mut member = HostBalancer::default();
         assert!(member.reserve_capacity(800, false) && !member.reserve_capacity(900, false));
     }

@@ -195,8 +195,8 @@ impl Replica {
                 let (cell, congested_count) = (self.record.cell, host.congested_message_count);
                 if is_movable && message_count > 0 {
                     context.node.balancer.record_movable_cell(cell, rate, congested_count);
-                } else if rate > MAX_HANDOVER_RATE {
-                    context.node.balancer.record_hot_cell(self.record.cell, rate);
+                } else if !is_movable {
+                    context.node.balancer.record_busy_cell(self.record.cell, rate);
                 }
                 if (is_movable || context.is_draining())
                     && let Some(successor) = self.find_successor(context, context.is_draining())

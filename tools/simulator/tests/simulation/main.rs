@@ -10,6 +10,7 @@ mod deferred_replies;
 mod disks;
 mod failover;
 mod health;
+mod hot_cells;
 mod large_writes;
 mod load;
 mod membership;
