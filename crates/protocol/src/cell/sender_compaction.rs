@@ -241,6 +241,7 @@ impl Transaction<'_> {
         let now_s = self.get_time_s();
         let min_recent_version = self.find_min_recent_version(&entries, now_s);
         let (mut whole_bytes, mut latest_bytes) = (0, 0);
+        let record_counts = self.count_slot_records();
         for (key, stored_bytes, mut entry) in entries {
             let blocks = self.list_blocks(key, entry.blocks);
             let entry_bytes =
@@ -255,11 +256,15 @@ impl Transaction<'_> {
             let recent_replies = entry.list_recent_replies(now_s);
             let recent_count =
                 recent_replies.filter(|reply| reply.version >= min_recent_version).count();
-            entry.shrink(&LATEST_REPLY_LIMITS, recent_count);
+            // A logged message is recent too, so the floor must not pass a delayed one before it.
+            let slot =
+                self.find_slot_of_key(key).filter(|_| !is_mutation_active("drop_logged_ranges"));
+            let logged_count = slot.map_or(0, |slot| record_counts[usize::from(slot)]);
+            entry.shrink(&LATEST_REPLY_LIMITS.add_ranges(logged_count), recent_count);
             latest_bytes += entry.count_latest_bytes();
             // The newest reply has not left yet, so a retransmission may need it.
             if latest_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.version() {
-                entry.shrink(&COMPACT_LIMITS, recent_count);
+                entry.shrink(&COMPACT_LIMITS.add_ranges(logged_count), recent_count);
             }
             let bytes = entry.encode();
             if bytes != stored_bytes {

@@ -21,6 +21,12 @@ pub(super) struct EntryLimits {
     pub reply_bytes: usize,
 }
 
+impl EntryLimits {
+    pub fn add_ranges(&self, count: usize) -> Self {
+        Self { range_count: self.range_count + count, ..*self }
+    }
+}
+
 pub(super) const DEFAULT_LIMITS: EntryLimits =
     EntryLimits { range_count: 256, reply_count: 32, reply_bytes: 2 << 10 };
 /// A sender with a retry window releases its replies itself, so it may keep more of them.
@@ -164,10 +170,10 @@ impl SenderEntry {
             .fold(self.blocks.highest_sequence, u64::max)
     }
 
-    /// Returns the length of the latest reply and of the ranges.
+    /// Returns the length of the latest reply and of the ranges within [`LATEST_REPLY_LIMITS`].
     pub fn count_latest_bytes(&self) -> usize {
         self.replies.iter().last().map_or(0, |reply| reply.body.len())
-            + size_of_val(&self.applied[..])
+            + self.applied.len().min(LATEST_REPLY_LIMITS.range_count) * size_of::<(u64, u64)>()
     }
 
     /// Adds the outcome of message `id`, which created `version`.

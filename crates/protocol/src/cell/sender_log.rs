@@ -258,8 +258,18 @@ impl Transaction<'_> {
         self.find_slot_of_key(key).is_some()
     }
 
-    fn find_slot_of_key(&self, key: &[u8]) -> Option<u16> {
+    pub(super) fn find_slot_of_key(&self, key: &[u8]) -> Option<u16> {
         self.senders.log.as_ref()?.find_slot(Sender::from_key(key)?)
+    }
+
+    /// Returns the number of stored records of each slot.
+    pub(super) fn count_slot_records(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.senders.log.as_ref().map_or(0, |log| log.slots.len())];
+        let segments = list_log_entries(&self.value[Section::Senders], &SEGMENT_PREFIX);
+        for record in segments.flat_map(|(_, bytes)| Segment::new(bytes)) {
+            counts.get_mut(usize::from(record.slot)).into_iter().for_each(|count| *count += 1);
+        }
+        counts
     }
 
     /// Keeps the records of a removed sender from applying to a later one with the same `key`.

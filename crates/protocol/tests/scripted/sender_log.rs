@@ -268,6 +268,35 @@ fn reset_sender_reuses_its_sequences_although_the_log_has_them() {
 }
 
 #[test]
+fn delayed_message_runs_after_a_compaction_of_its_logged_successors() {
+    let list_senders = || (0..SENDER_COUNT).map(|index| index * 4);
+    let (mut model, mut delayed) = (Model::new(0), Vec::new());
+    model.send_messages(list_senders(), true);
+    for _ in 0..4 {
+        delayed.extend(list_senders().map(|sender| model.create_request(sender, true)));
+        model.send_messages(list_senders(), true);
+    }
+    assert!(model.count_log_keys() > 0);
+    // The long replies of other senders cause a compaction, and fill its budgets.
+    let effects = codec::encode(&Effects { reply: vec![b'1'; 2000].into(), ..Effects::default() });
+    let requests = Vec::from_iter((0..200).map(|sender| Request {
+        message_id: Some(MessageId::new(SenderId(sender), 1)),
+        ..create_call(CELL, "apply_effects", effects.clone())
+    }));
+    model.execute_requests(&requests);
+    for result in model.execute_requests(&delayed) {
+        assert!(result.is_ok(), "a delayed message got {result:?}");
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn compaction_of_logged_ranges_is_caught() {
+    let scenario = delayed_message_runs_after_a_compaction_of_its_logged_successors;
+    assert_caught_mutation((scenario, "drop_logged_ranges", "SequenceExpired"));
+}
+
+#[test]
 fn matches_the_golden_sender_log() {
     let mut model = Model::new(0);
     model.cluster.nodes.iter_mut().for_each(|node| node.environment.fixed_swarm_time = Some(3000));
