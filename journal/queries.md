@@ -84,4 +84,4 @@ The worst 30 s had 0.77% late. `query-cold.toml` was not run.
 | 2 | 1.61; 5.76; **6.56** | 1 of 3,467 |
 | 3 | 1.58; 3.00; **5.43** | 2 of 3,369 |
 
-Two runs broke the 5 s, which the [profile-guided build](heals-and-blackouts.md) had kept. The missing values were not traced; they expire after 10 s, and the partition lasted 15.
+Two runs broke the 5 s, which the [profile-guided build](heals-and-blackouts.md) had kept. The missing values were [traced later](values-in-a-partition.md).
