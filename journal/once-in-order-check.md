@@ -25,7 +25,7 @@ A cell has 16 IDs for a session, each resend retires one, and only the session's
 which ended within a backlog, retired the last 12. The next 23 commands had single attempts. The failed runs had no such log, but two of them had the reports of single attempts.
 
 Without the record, only a quarter of the remaining IDs is now open at once, so a backlog needs more rounds of commits; that delay was not measured. By calculation, a block then lasts
-through eight such connections instead of one. It can still run out, which is a known issue. Spare blocks in the zone's copy would be the next step.
+through eight such connections instead of one. It can still run out, so a zone now has [spare blocks](spare-packet-ids.md).
 
 ## Histories
 
@@ -65,7 +65,7 @@ Every command arrived. The delay is real, so the check is unchanged, and the kno
 
 ## Open
 
-Both were found by reading, and are not reproduced.
+Both were found by reading, and have since been [reproduced and fixed](spare-packet-ids.md#a-command-with-two-topics).
 
 - One event can have two topics for one client. A connection that knows only one of the filters stores its exchange for that topic alone. While the cursor is held back, the next connection can
   send the other topic after a later event.

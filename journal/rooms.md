@@ -68,5 +68,5 @@ A first version of the control loop failed in 5 of 10 runs: its relays had wills
 - MQTT 3.1.1 publishes to other zones, and QoS 2 publishes of persistent sessions, wait and fill their client's window. Acknowledging them would lose data.
   A QoS 2 publish with a message ID needs no receipt, so it could skip the record.
 - A wildcard's first QoS 2 command of a cell gets a single attempt without the record. Two connections that both lack the record could assign one block of packet IDs to two
-  cells, and the client would discard a dose as a repetition. The zone's copy could assign spare blocks.
+  cells, and the client would discard a dose as a repetition. The zone's copy now assigns [spare blocks](spare-packet-ids.md).
 - While a zone is cut off, each publish costs a read of its cell first, because the catalog may be outdated.

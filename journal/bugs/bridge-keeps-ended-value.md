@@ -2,8 +2,7 @@
 
 ## Status
 
-Partly fixed. A bridge without a session does not learn, through a filter across cells, of a deletion from before its SUBSCRIBE.
-Left to try: list the deleted cells for such a filter. That would wake up to 32,768 of them at each connection.
+Fixed.
 
 ## Found by
 
@@ -25,16 +24,19 @@ A deletion pushes the names and tokens of the values that it ends, and every rea
 A connection remembers the token of each message that its broker retains, and deletes the message when that token or a later one has ended.
 A value that ends while it is queued is sent without RETAIN.
 
+A bridge's filter across cells lists all deleted cells, because the broker may retain a value from any earlier session.
+
 Giving an ended value a new token was rejected. That token would also cancel the commands in flight on its topic, and could hide the
 fallback of another name there.
 
 ## Cost
 
 Any other client with both options also gets the empty messages. A bridge takes 40 bytes instead of 16 for each of up to 16,384 topics.
+Each of its connections reads up to 32,768 deleted cells that match a wildcard, beside all the existing ones. That was not measured.
 
 ## Test
 
 `test_deletes_a_replaced_value_at_an_mqtt_5_bridge`, `test_deletes_the_value_of_a_deleted_cell_at_a_bridge` and
 `test_deletes_a_value_whose_cell_was_deleted_while_its_bridge_was_away` in `tests/mqtt/test_delivery.py`;
 `subscriber_learns_of_a_value_that_a_deletion_has_ended` in the scripted suite.
-Open: `test_known_issue_deletes_a_value_at_a_bridge_without_a_session` in `tests/regressions/test_stream_faults.py`.
+`test_deletes_a_value_at_a_bridge_without_a_session` in `tests/regressions/test_stream_faults.py`.

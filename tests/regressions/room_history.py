@@ -97,7 +97,5 @@ def test_devices_execute_each_command_once_and_in_order(swarm, is_roaming):
     for device in devices:
         violations += list_skipped_rinses(device, recorder, reports)
     if not is_roaming:
-        # A wildcard's first command of a cell can get a single attempt.
-        exact_ids = [device.client_id for device in devices if not device.is_wildcard]
-        violations += [f"cancelled: {id}" for id in exact_ids if missing_counts.get(id)]
+        violations += [f"cancelled: {id}" for id, count in missing_counts.items() if count]
     assert not violations, "\n".join(violations[:40])

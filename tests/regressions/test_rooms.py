@@ -1,6 +1,7 @@
 """Zones that are cut off from each other keep serving their cells and devices."""
 
 import contextlib
+import functools
 import itertools
 import json
 import random
@@ -124,7 +125,6 @@ def test_devices_execute_each_command_once_while_their_zone_is_cut_off(swarm):
     start_threads(recorder.run_device, devices)
     try:
         wait_until(lambda: all(device.is_subscribed for device in devices))
-        # A wildcard gets the packet IDs for a cell with its first command.
         for cell in CELLS:
             recorder.emit_events(cell, ["dose", "level"], random.Random(0))
         emit_while(lambda: None)
@@ -341,6 +341,50 @@ def test_an_open_exchange_cancels_no_command_when_a_session_resumes_in_a_cut_off
             lambda client: client.receive_payloads_until("1", "3"), clients
         )
     assert [sorted(history) for history in histories] == [["1", "2", "3"]] * len(clients)
+
+
+def test_resends_use_up_no_packet_ids_in_a_cut_off_zone(swarm, connect_raw):
+    def resend_dose(client_index, number):
+        """Ends a connection between the PUBLISH and the PUBREC. Returns the packet ID."""
+        dose = clients[client_index].receive_publish()
+        assert (dose.payload, dose.qos) == (str(number), 2)
+        clients[client_index].close_socket()
+        client = clients[client_index] = connect_raw(client_ids[client_index], indexes[number % 5])
+        assert client.receive_payloads_until(unreleased_ids=[dose.packet_id]) == []
+        return dose.packet_id
+
+    room, indexes = select_zone(swarm, ZONES[0]), list_indexes(swarm, ZONES[0])
+    client_ids, packet_ids = CLIENT_IDS[:6], []
+    for client_id, text in zip(client_ids, itertools.cycle(["out/bed-0/dose", "out/+/dose"])):
+        # More changes of the zone than the record has spare blocks for, unless it gets them back.
+        for zone in ZONES[::-1] * 4:
+            client = connect_raw(client_id, list_indexes(swarm, zone)[0])
+            client.add_subscription(text, 2)
+            for _ in range(3):
+                wait_for_record(client)
+            client.close_socket()
+    clients = [connect_raw(client_id, indexes[0]) for client_id in client_ids]
+    with cut_off_zones(swarm, ZONES[:1]):
+        for number in range(17):
+            room.emit_events("bed-0", ("dose", number, ONE_SHOT))
+            resend = functools.partial(resend_dose, number=number)
+            packet_ids += enumerate(map_concurrently(resend, range(len(clients))))
+    assert len(set(packet_ids)) == len(packet_ids)
+
+
+def test_a_wildcard_that_leaves_at_its_suback_has_packet_ids_in_its_cut_off_zone(
+    swarm, connect_raw
+):
+    room, index = select_zone(swarm, ZONES[0]), list_indexes(swarm, ZONES[0])[0]
+    for client_id in CLIENT_IDS:
+        client = connect_raw(client_id, index)
+        wait_for_record(client)
+        client.add_subscription("out/+/dose", 2)
+        client.close_socket()
+    with cut_off_zones(swarm, ZONES[:1]):
+        room.emit_events("bed-0", ("dose", 1, ONE_SHOT))
+        clients = map_concurrently(lambda id: connect_raw(id, index), CLIENT_IDS)
+        assert [client.receive_publish().qos for client in clients] == [2] * len(clients)
 
 
 def test_a_session_that_resumes_while_its_zone_has_no_majority_regains_its_filters(

@@ -9,8 +9,7 @@ import time
 import urllib.request
 
 from fault_swarm import drop_packets, get_node_flag
-from known_issues import check_known_issue, known_issue
-from raw_client import RawClient
+from raw_client import PUBLISH, RawClient, encode_strings
 from support import ONE_SHOT, TIMEOUT_SECONDS, wait_until
 
 BOARD_ADDRESS, FLOATING_ADDRESS = "198.18.0.1", "198.18.0.200"
@@ -112,27 +111,28 @@ def count_dormant_replicas(node):
     return int(samples["cellswarm_dormant_replicas"])
 
 
-@known_issue("a new filter across cells does not tell a bridge of an earlier deletion")
-def test_known_issue_deletes_a_value_at_a_bridge_without_a_session(start_swarm):
+def test_deletes_a_value_at_a_bridge_without_a_session(start_swarm):
     def connect_bridge():
         bridge = RawClient(swarm.get_port(0))
         bridge.open_session(swarm.token, "bridge", is_clean=True, level=BRIDGE_LEVEL)
-        bridge.add_subscription("cells/recorder/+/events/light", 1)
         return bridge
 
-    swarm = start_swarm()
+    swarm, topic_filter = start_swarm(), "cells/recorder/+/events/light"
     bridge = connect_bridge()
+    bridge.add_subscription(topic_filter, 1)
     swarm.emit_events("deleted", ("light", 1))
     assert bridge.receive_payloads_until("1") == ["1"]
     bridge.close_socket()
     swarm.run_command("cell delete recorder/deleted")
     wait_until(lambda: all(map(count_dormant_replicas, swarm.nodes)))
     bridge = connect_bridge()
+    bridge.send_subscribe([topic_filter], 1)
+    # The empty retained message may precede the SUBACK.
+    packets = dict(bridge.receive_packet() for _ in range(2))
+    assert packets[PUBLISH | 1] == encode_strings("cells/recorder/deleted/events/light")
     swarm.emit_events("other", ("light", 2))
-    payloads = bridge.receive_payloads_until("2")
+    assert bridge.receive_payloads_until("2") == ["2"]
     bridge.close_socket()
-    assert payloads in (["2"], ["", "2"])
-    check_known_issue(payloads == ["", "2"], "no empty message has arrived")
 
 
 def has_floating_address():

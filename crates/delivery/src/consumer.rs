@@ -62,18 +62,24 @@ impl Delivery {
         });
     }
 
-    /// Stores `removal` in the consumers of the single cells of `sources`, and in those in memory that
-    /// have its filter.
+    /// Stores `removal` in the consumers of the single cells of `sources`, of the cells of its patterns
+    /// that have a block of packet IDs, and in those in memory that have its filter.
     pub fn unregister_filter(&mut self, sources: &[CellSelector], removal: FilterStart) {
         let hash = removal.hash;
         let named = sources.iter().filter_map(|cells| match cells {
             CellSelector::Cell(cell) => Some(cell),
             CellSelector::Pattern(_) => None,
         });
+        let assigned = self.packet_ids.list_assigned_cells().filter(|cell| {
+            let is_match = |cells: &CellSelector| matches!(cells, CellSelector::Pattern(pattern) if pattern.matches_cell(cell));
+            sources.iter().any(is_match) && !is_mutation_active("remove_wildcard_only_in_memory")
+        });
         let queues = self.queues.values().chain(self.idle_queues.values());
         let known =
             queues.filter(|queue| queue.state.filters.iter().any(|filter| filter.hash == hash));
-        for cell in Vec::from_iter(named.chain(known.map(|queue| &queue.cell)).cloned()) {
+        for cell in
+            Vec::from_iter(named.chain(assigned).chain(known.map(|queue| &queue.cell)).cloned())
+        {
             self.change_registration(&cell, None, |registration| {
                 add_filter(&mut registration.filters, removal)
             });
@@ -190,8 +196,22 @@ impl Delivery {
             count <= MAX_STORED_EXCHANGE_COUNT || exchange.stage != DeliveryStage::Completed
         });
         let block = queue.state.block.map(|block| self.packet_ids.describe_block(block.index));
-        let state =
-            ConsumerState { block, exchanges, epoch: queue.stored.epoch, ..queue.state.clone() };
+        let unstarted = tracked().find(|entry| entry.describe_exchange().is_none());
+        let started = tracked()
+            .map(Entry::get_fencing_token)
+            .take_while(|&token| unstarted.is_none_or(|entry| token < entry.get_fencing_token()));
+        let started_through = started.fold(queue.state.started_through, FencingToken::max);
+        let state = ConsumerState {
+            block,
+            exchanges,
+            epoch: queue.stored.epoch,
+            started_through: if started_through > cursor {
+                started_through
+            } else {
+                Default::default()
+            },
+            ..queue.state.clone()
+        };
         if (cursor, &state) != (queue.stored_cursor, &queue.stored) {
             let state =
                 codec::encode(&ConsumerState { epoch: self.settings.owner.epoch, ..state }).into();
@@ -327,10 +347,12 @@ impl Delivery {
         let is_same_session = is_group || stored.epoch >= environment.get_session_epoch();
         let mut state = if is_same_session { stored.clone() } else { ConsumerState::default() };
         let is_loaded = environment.get_record_status() != RecordStatus::Unloaded;
-        state.block.inspect(|&block| self.packet_ids.merge_block(environment, block));
-        state
-            .block
-            .take_if(|block| is_loaded && !self.packet_ids.is_assigned(block.index, &queue.cell));
+        for &block in state.block.iter().chain(&state.previous_blocks) {
+            self.packet_ids.merge_block(environment, block);
+        }
+        state.block.take_if(|block| {
+            is_loaded && !block.is_spare() && !self.packet_ids.is_assigned(block.index, &queue.cell)
+        });
         if state.has_gap && !queue.state.has_gap {
             self.mark_gap(queue.key.cell);
         }
@@ -526,6 +548,9 @@ impl Delivery {
         if queue.pending_block.is_some() {
             self.await_block(environment, queue);
         }
+        if !queue.state.previous_blocks.is_empty() && self.has_recorded_ids(environment) {
+            queue.state.previous_blocks = Vec::new();
+        }
         let Some(index) = queue.reclaimed_block else { return };
         let has_block =
             |state: &ConsumerState| state.block.is_some_and(|block| block.index == index);
@@ -542,6 +567,30 @@ impl Delivery {
         }
     }
 
+    /// True if the record has committed every retired ID that the connection knows.
+    fn has_recorded_ids(&self, environment: &impl Environment) -> bool {
+        environment.get_record_status() != RecordStatus::Unloaded
+            && environment.is_record_committed(self.packet_ids.revision)
+    }
+
+    pub(crate) fn has_usable_block(&self, queue: &Queue) -> bool {
+        queue.state.block.is_some_and(|block| !self.packet_ids.is_block_depleted(block.index))
+    }
+
+    /// Gives `queue`, which has no open exchange, the block `index`.
+    pub(crate) fn replace_block(
+        &self,
+        environment: &impl Environment,
+        queue: &mut Queue,
+        index: u16,
+    ) {
+        let previous = queue.state.block.replace(self.packet_ids.describe_block(index));
+        if !self.has_recorded_ids(environment) && !is_mutation_active("forget_previous_blocks") {
+            let previous = previous.map(|block| self.packet_ids.describe_block(block.index));
+            queue.state.previous_blocks.extend(previous.filter(|block| block.has_relevant_ids()));
+        }
+    }
+
     /// Replaces a missing or depleted block of `queue`. Returns true if that is worth waiting for.
     pub(crate) fn await_block(
         &mut self,
@@ -549,9 +598,7 @@ impl Delivery {
         queue: &mut Queue,
     ) -> bool {
         let is_available = environment.get_record_status() == RecordStatus::Available;
-        let is_usable =
-            queue.state.block.is_some_and(|block| !self.packet_ids.is_block_depleted(block.index));
-        if queue.pending_block.is_none() && !is_usable && is_available {
+        if queue.pending_block.is_none() && !self.has_usable_block(queue) && is_available {
             let threshold = self.settings.reclaim_threshold;
             queue.pending_block = self.packet_ids.assign_block(environment, &queue.cell, threshold);
         }
@@ -559,11 +606,11 @@ impl Delivery {
         if !environment.is_record_committed(revision) {
             return is_available;
         }
-        // The consumer stores the retired IDs of only one block.
+        // The IDs of a previous block no longer change.
         let has_open_id = queue.list_open_ids().next().is_some();
         if !has_open_id {
-            (queue.state.block, queue.pending_block) =
-                (Some(self.packet_ids.describe_block(index)), None);
+            queue.pending_block = None;
+            self.replace_block(environment, queue, index);
         }
         has_open_id
     }

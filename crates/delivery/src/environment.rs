@@ -102,4 +102,6 @@ pub trait Environment {
     /// Returns the revision of the record that has `change`. Revisions commit in order.
     fn change_record(&mut self, change: RecordChange) -> u64;
     fn is_record_committed(&self, revision: u64) -> bool;
+    /// Takes up to `count` spare blocks from the zone, for [`crate::Delivery::handle_spare_blocks`].
+    fn request_spare_blocks(&mut self, count: u16);
 }

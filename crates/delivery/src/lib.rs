@@ -27,6 +27,7 @@ mod packet_ids;
 mod queue;
 mod selection;
 mod sending;
+mod spare_blocks;
 mod start_time;
 mod stream;
 
@@ -42,10 +43,11 @@ pub use environment::*;
 use fallbacks::Fallbacks;
 pub use group::GroupStart;
 pub use message::{DropCause, Message, Qos, hash_topic};
-pub use packet_ids::PacketIds;
+pub use packet_ids::{PacketIds, SPARE_BLOCK_COUNT};
 use queue::Queue;
 pub use queue::QueueKey;
 pub use selection::{FilterMatch, FilterStart, LegacyProgress, Match};
+use spare_blocks::SpareBlocks;
 pub use start_time::StartTime;
 use stream::{CatchUp, Position};
 
@@ -80,6 +82,8 @@ pub struct Settings {
     pub abandoned_limit: usize,
     /// From this number of assigned blocks of packet IDs on, each assignment reclaims others.
     pub reclaim_threshold: usize,
+    /// True if the connection's node has a zone, which may have spare blocks of packet IDs.
+    pub has_zone: bool,
 }
 
 /// Why the caller must close the connection.
@@ -98,6 +102,7 @@ pub enum CloseCause {
 pub struct Delivery {
     settings: Settings,
     pub packet_ids: PacketIds,
+    spare_blocks: SpareBlocks,
     positions: DenseMap<CellId, Position>,
     catch_ups: BTreeMap<CellId, Box<CatchUp>>,
     queues: BTreeMap<QueueKey, Box<Queue>>,
@@ -131,6 +136,7 @@ impl Delivery {
     pub fn new(settings: Settings) -> Self {
         Self {
             packet_ids: PacketIds::new(settings.owner.id),
+            spare_blocks: SpareBlocks::default(),
             settings,
             positions: DenseMap::default(),
             catch_ups: BTreeMap::new(),
@@ -169,6 +175,7 @@ impl Delivery {
             result?;
         }
         self.reclaim_blocks(environment);
+        self.request_spare_blocks(environment);
         self.measure_load(environment.get_time());
         if is_capacity_freed && assumed_count > 0 {
             environment.request_wake(environment.get_time());

@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! The record assigns a *block* of IDs to a cell before that cell's consumer uses it, and frees the
-//! block only after the consumer has lost it. So cells need not know each other's exchanges.
+//! block only after the consumer has lost it. So cells need not know each other's exchanges. The
+//! [spare blocks](crate::spare_blocks) have other IDs.
 //!
 //! An ID is *retired* once the client may hold its PUBLISH for ever. If its exchange was abandoned, the
 //! client would discard a new publish with it as a duplicate. If its PUBLISH was sent twice,
@@ -19,14 +20,18 @@ use serde::{Deserialize, Serialize};
 use crate::{Environment, RecordChange};
 
 /// QoS 2 exchanges use the IDs from here up, so other publishes need not know the record.
-pub(crate) const MIN_EXCHANGE_ID: u16 = 0x8000;
+pub(crate) const MIN_EXCHANGE_ID: u16 = 0x4000;
+/// The record assigns the IDs from here up. The lower ones are those of the spare blocks.
+const MIN_RECORDED_ID: u16 = 0x8000;
 const IDS_PER_BLOCK: u16 = u16::BITS as u16;
-const BLOCK_COUNT: u16 = MIN_EXCHANGE_ID / IDS_PER_BLOCK;
+const BLOCK_COUNT: u16 = MIN_RECORDED_ID / IDS_PER_BLOCK;
+/// Two numbers name the same spare block if they differ by a multiple of this.
+pub const SPARE_BLOCK_COUNT: u16 = (MIN_RECORDED_ID - MIN_EXCHANGE_ID) / IDS_PER_BLOCK;
 const IDS_PER_PAGE: u16 = u128::BITS as u16;
 /// A block with fewer usable IDs is replaced. The rest lasts while the record is unavailable.
 const MIN_USABLE_ID_COUNT: usize = 5;
-/// The oldest resent IDs beyond this number are forgotten, which leaves most IDs free.
-const MAX_RESENT_COUNT: usize = 8192;
+/// The record's first resent IDs beyond this number are forgotten, which leaves most IDs free.
+const MAX_RESENT_COUNT: u32 = 8192;
 
 /// A block with its retired IDs, one per bit. This format is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +39,17 @@ pub(crate) struct Block {
     pub index: u16,
     abandoned: u16,
     resent: u16,
+}
+
+impl Block {
+    pub fn is_spare(self) -> bool {
+        self.index >= BLOCK_COUNT
+    }
+
+    /// False if no connection needs its retired IDs: it is never assigned again, and holds no slot of the client.
+    pub fn has_relevant_ids(self) -> bool {
+        self.abandoned != 0 || (self.resent != 0 && !self.is_spare())
+    }
 }
 
 /// The pages of a bitmap, by index.
@@ -63,7 +79,15 @@ impl IdSet {
 }
 
 fn get_first_id(block_index: u16) -> u16 {
-    MIN_EXCHANGE_ID + block_index % BLOCK_COUNT * IDS_PER_BLOCK
+    match block_index.checked_sub(BLOCK_COUNT) {
+        Some(number) => MIN_EXCHANGE_ID + number % SPARE_BLOCK_COUNT * IDS_PER_BLOCK,
+        None => MIN_RECORDED_ID + block_index * IDS_PER_BLOCK,
+    }
+}
+
+pub(crate) fn get_spare_block_index(number: u16) -> u16 {
+    let number = if is_mutation_active("share_spare_blocks") { 0 } else { number };
+    BLOCK_COUNT + number % SPARE_BLOCK_COUNT
 }
 
 pub struct PacketIds {
@@ -129,9 +153,11 @@ impl PacketIds {
         environment: &mut impl Environment,
         packet_id: NonZeroU16,
     ) {
-        if self.resent.count_ids() >= MAX_RESENT_COUNT
-            && let Some((page_index, _)) = self.resent.0.pop_first()
+        let mut pages = self.resent.0.range(MIN_RECORDED_ID / IDS_PER_PAGE..);
+        if pages.clone().map(|(_, page)| page.count_ones()).sum::<u32>() >= MAX_RESENT_COUNT
+            && let Some((&page_index, _)) = pages.next()
         {
+            self.resent.0.remove(&page_index);
             environment.change_record(RecordChange::ResentIds { page_index, page: 0 });
         }
         self.retire_ids(environment, packet_id.get(), 0, 1);
@@ -184,7 +210,7 @@ impl PacketIds {
     pub(crate) fn allocate_id(&mut self) -> NonZeroU16 {
         loop {
             self.next_offset = self.next_offset.wrapping_add(1);
-            match NonZeroU16::new(self.next_offset | MIN_EXCHANGE_ID) {
+            match NonZeroU16::new(self.next_offset | MIN_RECORDED_ID) {
                 Some(packet_id) if !self.is_retired(packet_id) => return packet_id,
                 _ => {}
             }
@@ -193,6 +219,10 @@ impl PacketIds {
 
     pub(crate) fn is_assigned(&self, index: u16, cell: &CellName) -> bool {
         self.blocks.get(&index) == Some(cell)
+    }
+
+    pub(crate) fn list_assigned_cells(&self) -> impl Iterator<Item = &CellName> {
+        self.blocks.values()
     }
 
     /// Returns a block for `cell`, with the revision of the record after which it may be used.

@@ -47,6 +47,11 @@ pub(crate) struct ConsumerState {
     /// The filters that have selected commands, and their removals, for a connection that lacks its record.
     pub filters: Vec<FilterStart>,
     pub gap_reports: Option<GapReports>,
+    /// The blocks that `block` has replaced, while the record may lack their retired IDs.
+    pub previous_blocks: Vec<Block>,
+    /// Up to here, `exchanges` has each command on every topic that its writer knew. A later event may
+    /// have left, so such a command must not be sent on another topic. Zero unless it is above the cursor.
+    pub started_through: FencingToken,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

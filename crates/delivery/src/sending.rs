@@ -34,7 +34,7 @@ const MAX_WITHHELD_COUNT: usize = 256;
 /// The limit on open QoS 2 exchanges.
 const MAX_EXCHANGE_COUNT: usize = 16;
 /// Without the record, a cell's exchanges use only this fraction of its block. The end of a connection
-/// retires their IDs, and only the record can replace the block.
+/// retires their IDs, and the block may have no replacement.
 const OPEN_ID_DIVISOR: usize = 4;
 /// The limit on commands whose outcome is unknown if the connection ends.
 const MAX_SINGLE_ATTEMPT_COUNT: usize = 4;
@@ -131,6 +131,12 @@ impl Delivery {
                 && !awaits_puback
             {
                 DropCause::UNCONFIRMED
+            } else if entry.is_tracked
+                && entry.stage == Stage::Queued
+                && entry.get_fencing_token() <= queue.state.started_through
+                && !is_mutation_active("pass_command_on_one_topic")
+            {
+                DropCause::UNSELECTED
             } else {
                 expiry_time.inspect(|&time| environment.request_wake(time));
                 if entry.is_superseded {
@@ -248,7 +254,9 @@ impl Delivery {
             } else if !entry.is_tracked {
                 let mut ids = std::iter::repeat_with(|| self.packet_ids.allocate_id());
                 packet_id = ids.find(|id| !self.in_flight.contains_key(id));
-            } else if self.await_block(environment, queue) {
+            } else if self.await_block(environment, queue)
+                || self.await_spare_block(environment, queue)
+            {
                 return;
             } else if let Some(block) = queue.state.block {
                 let list_ids = || self.packet_ids.list_usable_ids(block.index);

@@ -29,6 +29,8 @@ pub struct Client {
     /// The IDs with which a held PUBLISH has arrived again.
     pub resent_ids: BTreeSet<NonZeroU16>,
     pub executed: BTreeSet<EventKey>,
+    /// The topics on which it has executed commands.
+    pub executed_topics: BTreeSet<(FencingToken, String)>,
     pub last_tokens: BTreeMap<CellId, FencingToken>,
     /// By topic: the expiry of the last event on this connection, if that has a fallback.
     pub fallback_times: BTreeMap<String, Timestamp>,
@@ -74,8 +76,9 @@ impl Client {
 
     pub fn execute_message(&mut self, cell: CellId, message: &Message) {
         let (token, last_token) = (message.event.token, self.last_tokens.entry(cell).or_default());
-        let is_first = self.executed.insert((cell, token));
+        self.executed.insert((cell, token));
         if message.is_command() {
+            let is_first = self.executed_topics.insert((token, message.topic.clone()));
             assert!(
                 token >= *last_token,
                 "invariant 2: command {token} follows event {last_token}"

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU16;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use cellswarm_types::{
 use rand::RngExt;
 
 use crate::client::{Acknowledgement, Packet};
-use crate::site::{FilterKey, RecordWrite, Site};
+use crate::site::{FilterKey, RecordWrite, Site, Zone};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -53,6 +54,8 @@ pub enum Exchange {
     Reply(QueueKey, Box<ConsumerReply>),
     Read(usize, EventPosition),
     Batch(Box<EventBatch>),
+    SpareRequest(u16),
+    SpareReply(Range<u16>),
 }
 
 pub struct State {
@@ -116,6 +119,7 @@ impl Connection {
             exchange_capacity,
             abandoned_limit: exchange_capacity,
             reclaim_threshold: options.reclaim_threshold,
+            has_zone: site.zone.is_some(),
         });
         let state = State {
             options,
@@ -235,6 +239,11 @@ impl Connection {
         self.state.push_write(site.now, RecordWrite::Filter(key, None));
     }
 
+    /// True while an UNSUBACK waits for the record or for a cell.
+    pub fn is_unsubscribing(&self) -> bool {
+        !self.state.writes.is_empty() || self.delivery.is_unregistering()
+    }
+
     pub fn handle_selection_change(&mut self, site: &mut Site) {
         self.delivery.handle_selection_change(&mut View { site, state: &mut self.state });
         self.state.wake_time = site.now;
@@ -266,8 +275,10 @@ impl Connection {
                 && !is_restored(key)
             {
                 self.state.filters.remove(&key);
-                let cell = key.cell_index.map(|index| site.cells[index].name.clone());
-                let sources = Vec::from_iter(cell.map(CellSelector::Cell));
+                let sources = [match key.cell_index {
+                    Some(index) => CellSelector::Cell(site.cells[index].name.clone()),
+                    None => CellSelector::Pattern("pump/*".parse().unwrap()),
+                }];
                 let removal = self.state.store_removal(site, key);
                 self.delivery.unregister_filter(&sources, removal);
                 self.handle_selection_change(site);
@@ -350,6 +361,21 @@ impl Connection {
                     has_input = true;
                     continue;
                 }
+                Exchange::SpareRequest(count) => {
+                    match site.zone.as_mut().filter(|zone| zone.outage_end <= site.now) {
+                        Some(Zone { spare_blocks: Range { start, end }, .. }) => {
+                            let numbers = *start..(*start + count).min(*end);
+                            *start = numbers.end;
+                            Exchange::SpareReply(numbers)
+                        }
+                        None => exchange,
+                    }
+                }
+                Exchange::SpareReply(numbers) => {
+                    self.delivery.handle_spare_blocks(numbers);
+                    has_input = true;
+                    continue;
+                }
                 _ => exchange,
             };
             self.state.exchanges.push(next);
@@ -416,10 +442,10 @@ impl Environment for View<'_> {
         let mut matches = Vec::new();
         for route in routes {
             for (_, filter) in
-                filters.iter().filter(|(key, _)| key.matches_event(cell_index, &event.name))
+                filters.iter().filter(|(key, _)| key.matches_event(cell_index, route.topic_name))
             {
                 matches.push(Match {
-                    topic: format!("{cell}/{}", event.name),
+                    topic: format!("{cell}/{}", route.topic_name),
                     filter: FilterMatch {
                         hash: filter.hash,
                         group: options.is_shared.then_some(1),
@@ -450,7 +476,8 @@ impl Environment for View<'_> {
     }
 
     fn has_topic(&self, cell: &CellName, name: &str, topic: &str) -> bool {
-        self.site.is_routed(name) && topic == format!("{cell}/{name}")
+        let mut routes = self.site.routes.iter().filter(|route| route.removal.is_none());
+        routes.any(|route| route.name == name && topic == format!("{cell}/{}", route.topic_name))
     }
 
     fn may_miss_command(&self, cell: &CellName, record: &Event) -> bool {
@@ -587,5 +614,9 @@ impl Environment for View<'_> {
 
     fn is_record_committed(&self, revision: u64) -> bool {
         revision <= self.state.committed_revision
+    }
+
+    fn request_spare_blocks(&mut self, count: u16) {
+        self.state.exchanges.push(Exchange::SpareRequest(count));
     }
 }

@@ -15,11 +15,13 @@ mod cell;
 mod client;
 mod connection;
 mod site;
+mod spare_blocks;
 mod world;
 
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use cellswarm_delivery::Qos;
 use cellswarm_types::Timestamp;
@@ -27,7 +29,7 @@ use connection::Options;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use site::FilterKey;
+use site::{FilterKey, Zone};
 use world::{STOP_FILTER, World};
 
 static IS_TRACED: LazyLock<bool> = LazyLock::new(|| std::env::var_os("DELIVERY_TRACE").is_some());
@@ -53,9 +55,18 @@ fn run_seed(seed: u64) {
     let mut world =
         World::new(seed, options, random.random_range(1..6), *[4, 200].choose(random).unwrap());
     trace!(world.site, "{options:?}");
+    // The even seeds have no zone. Some zones run out of spare blocks.
+    world.site.zone = (seed % 2 == 1).then(|| Zone {
+        spare_blocks: 1000..if seed % 8 == 1 { 1002 } else { 1128 },
+        ..Zone::default()
+    });
     if !options.is_shared && random.random_bool(0.2) {
         world.create_legacy_session();
         world.site.record.outage_end = Timestamp(random.random_range(0..3_000_000));
+    }
+    // Two members of a group may each get one topic of a command.
+    if seed % 5 == 4 && !options.is_shared {
+        world.add_second_topic();
     }
     world.subscribe_filter(STOP_FILTER);
     world.subscribe_filter(if random.random() {
@@ -117,6 +128,7 @@ fn each_mutation_breaks_its_invariant() {
         ("fallback_waits_for_cell", 4),
         ("share_packet_id_blocks", 5),
         ("reuse_retired_packet_id", 5),
+        ("share_spare_blocks", 5),
         // A position that skips a batch loses its commands.
         ("batch_without_base_check", 3),
     ] {
@@ -252,9 +264,10 @@ fn wildcard_that_returns_needs_the_removal_in_the_consumer() {
 
 #[test]
 fn wildcard_that_returns_without_the_record_gets_no_earlier_command() {
-    for seed in 0..8 {
+    for (seed, qos) in (0..8).flat_map(|seed| [(seed, Qos::ExactlyOnce), (seed, Qos::AtLeastOnce)])
+    {
         let (mut world, key) = (
-            World::new(seed, RELIABLE, 1, 200),
+            World::new(seed, Options { qos, ..RELIABLE }, 1, 200),
             FilterKey { cell_index: None, name: Some("dose") },
         );
         world.subscribe_filter(STOP_FILTER);
@@ -279,20 +292,41 @@ fn wildcard_that_returns_without_the_record_gets_no_earlier_command() {
 }
 
 #[test]
+fn wildcard_of_an_absent_device_returns_without_earlier_commands_at_qos_2() {
+    remove_wildcard_and_return(Qos::ExactlyOnce);
+}
+
+#[test]
+#[cfg(debug_assertions)]
 #[should_panic(expected = "the dose from between its filters")]
-fn known_issue_wildcard_of_an_absent_device_returns_with_earlier_commands() {
-    let (mut world, key) =
-        (World::new(0, RELIABLE, 1, 200), FilterKey { cell_index: None, name: Some("dose") });
+fn removal_of_a_wildcard_needs_the_cells_of_the_record() {
+    cellswarm_types::mutation::set_active_mutation(Some("remove_wildcard_only_in_memory"));
+    remove_wildcard_and_return(Qos::ExactlyOnce);
+}
+
+#[test]
+#[should_panic(expected = "the dose from between its filters")]
+fn known_issue_wildcard_of_an_absent_device_returns_with_earlier_commands_at_qos_1() {
+    remove_wildcard_and_return(Qos::AtLeastOnce);
+}
+
+fn remove_wildcard_and_return(qos: Qos) {
+    let mut world = World::new(0, Options { qos, ..RELIABLE }, 1, 200);
+    let key = FilterKey { cell_index: None, name: Some("dose") };
     world.subscribe_filter(key);
     world.connect_device(0, true);
     world.run_for(1);
     world.emit_event(0, "dose", false, None);
     world.run_for(1);
-    // The cell does not answer, so it learns of the removal from no connection.
-    world.site.cells[0].outage_end = Timestamp(u64::MAX);
+    // The cell does not answer for 5 s, and the device leaves at its UNSUBACK.
+    world.site.cells[0].outage_end = world.site.now + Duration::from_secs(5);
     world.connect_device(0, false);
     world.devices[0].connection.as_mut().unwrap().unsubscribe_filter(&world.site, key);
-    world.run_for(1);
+    let is_acknowledged = (0..1000).any(|_| {
+        world.run_tick();
+        !world.devices[0].connection.as_ref().unwrap().is_unsubscribing()
+    });
+    assert!(is_acknowledged, "the UNSUBSCRIBE has no UNSUBACK after 10 s");
     world.devices[0].connection = None;
     world.site.cells[0].outage_end = world.site.now;
     let dose = (world.site.cells[0].name.id(), world.emit_event(0, "dose", false, None));
@@ -341,48 +375,68 @@ fn command_that_was_passed_behind_an_open_exchange_is_not_sent_later() {
     }
 }
 
-/// Ends `count` connections without the record just after each has sent its first doses of a backlog.
-/// Returns true if a dose is then reported, because it has had only a single attempt.
-fn interrupt_exchanges_without_the_record(count: usize) -> bool {
-    let mut world = World::new(0, RELIABLE, 1, 200);
-    world.subscribe_filter(FilterKey { cell_index: Some(0), name: None });
-    world.connect_device(0, true);
-    world.run_for(1);
-    world.site.record.outage_end = Timestamp(u64::MAX);
-    for _ in 0..count {
-        world.devices[0].connection = None;
-        for _ in 0..20 {
-            world.emit_event(0, "dose", false, None);
-        }
-        world.connect_device(0, true);
-        for _ in 0..100 {
-            world.run_tick();
-            if !world.devices[0].connection.as_ref().unwrap().state.uplink.is_empty() {
-                break;
-            }
-        }
-        world.devices[0].connection = None;
-        world.connect_device(0, true);
-        world.run_for(5);
-    }
-    !world.site.reported_events.is_empty()
-}
-
-#[test]
-fn block_of_packet_ids_outlasts_several_interrupted_connections() {
-    assert!(!interrupt_exchanges_without_the_record(6), "a dose has had a single attempt");
-}
-
 #[test]
 #[cfg(debug_assertions)]
-#[should_panic(expected = "a single attempt")]
-fn block_needs_the_limit_on_its_open_exchanges() {
-    cellswarm_types::mutation::set_active_mutation(Some("open_whole_block"));
-    block_of_packet_ids_outlasts_several_interrupted_connections();
+#[should_panic(expected = "invariant 2")]
+fn second_topic_needs_the_end_of_the_started_commands() {
+    cellswarm_types::mutation::set_active_mutation(Some("pass_command_on_one_topic"));
+    command_follows_no_later_event_on_its_second_topic();
+}
+
+/// Ends a connection that knows only one of two topics, `tick_count` ticks after two doses. The next
+/// connection knows both.
+fn interrupt_connection_with_one_topic(seed: u64, tick_count: usize) -> World {
+    let [first_key, second_key] =
+        ["dose", "alias"].map(|name| FilterKey { cell_index: Some(0), name: Some(name) });
+    let mut world = World::new(seed, RELIABLE, 1, 200);
+    world.add_second_topic();
+    [first_key, second_key].into_iter().for_each(|key| world.subscribe_filter(key));
+    world.connect_device(0, true);
+    world.run_for(1);
+    // The second connection knows only the filter that the client repeats.
+    world.site.record.outage_end = Timestamp(u64::MAX);
+    let stored_filters = std::mem::take(&mut world.site.record.filters);
+    world.devices[0].filters.remove(&second_key);
+    world.connect_device(0, true);
+    world.run_for(1);
+    (0..2).for_each(|_| _ = world.emit_event(0, "dose", false, None));
+    (0..tick_count).for_each(|_| world.run_tick());
+    world.devices[0].connection = None;
+    world.site.record.filters = stored_filters;
+    world.end_faults();
+    world.run_for(5);
+    world
 }
 
 #[test]
-#[should_panic(expected = "a single attempt")]
-fn known_issue_resends_use_up_the_packet_ids_of_a_cell() {
-    assert!(!interrupt_exchanges_without_the_record(20), "a dose has had a single attempt");
+fn command_follows_no_later_event_on_its_second_topic() {
+    for (seed, tick_count) in (0..4).flat_map(|seed| (0..25).map(move |count| (seed, count))) {
+        assert_all_executed(&interrupt_connection_with_one_topic(seed, tick_count));
+    }
+}
+
+#[test]
+#[should_panic(expected = "neither sent nor reported")]
+fn known_issue_unknown_second_topic_has_no_report() {
+    let world = interrupt_connection_with_one_topic(0, 100);
+    let count = world.devices[0].client.executed_topics.len() + world.site.reported_events.len();
+    assert_eq!(count, 4, "a dose is neither sent nor reported on its second topic");
+}
+
+#[test]
+fn command_reaches_both_topics_through_a_reconnection() {
+    // The smaller window starts one topic of a command before the other.
+    for (receive_maximum, tick_count) in (0..40).flat_map(|count| [(2, count), (20, count)]) {
+        let mut world = World::new(tick_count, Options { receive_maximum, ..RELIABLE }, 1, 200);
+        world.add_second_topic();
+        world.subscribe_filter(FilterKey { cell_index: Some(0), name: None });
+        world.connect_device(0, true);
+        world.run_for(1);
+        (0..3).for_each(|_| _ = world.emit_event(0, "dose", false, None));
+        (0..tick_count).for_each(|_| world.run_tick());
+        world.devices[0].connection = None;
+        world.end_faults();
+        world.run_for(5);
+        assert_eq!(world.devices[0].client.executed_topics.len(), 6);
+    }
 }

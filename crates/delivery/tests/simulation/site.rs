@@ -1,6 +1,7 @@
 //! What the connections of a simulation share: cells, routes, the session's record and the reports.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use cellswarm_delivery::{FilterStart, LegacyProgress, StartTime};
 use cellswarm_types::{CellId, CellName, ClockReading, Timestamp};
@@ -29,6 +30,8 @@ impl FilterKey {
 
 pub struct Route {
     pub name: &'static str,
+    /// The name in its topic. A filter's name is compared with this.
+    pub topic_name: &'static str,
     pub addition: Option<StartTime>,
     pub removal: Option<StartTime>,
 }
@@ -67,12 +70,20 @@ impl Record {
     }
 }
 
+/// The cell of the zone to which every connection's node belongs.
+#[derive(Default)]
+pub struct Zone {
+    pub outage_end: Timestamp,
+    pub spare_blocks: Range<u16>,
+}
+
 pub struct Site {
     pub now: Timestamp,
     pub random: Xoshiro256PlusPlus,
     pub cells: Vec<Cell>,
     pub routes: Vec<Route>,
     pub record: Record,
+    pub zone: Option<Zone>,
     pub reported_events: BTreeSet<EventKey>,
     /// The time of the last report that names no event, by cell and topic.
     pub reported_topics: BTreeMap<(CellId, String), Timestamp>,
@@ -88,6 +99,6 @@ impl Site {
     }
 
     pub fn is_routed(&self, name: &str) -> bool {
-        self.routes.iter().any(|route| route.name == name && route.removal.is_none())
+        self.routes.iter().any(|route| route.topic_name == name && route.removal.is_none())
     }
 }

@@ -57,6 +57,7 @@ impl World {
         let devices = Vec::from_iter((0..=usize::from(options.is_shared)).map(|_| create_device()));
         let routes = ["dose", "feed", "stop", "pump"].map(|name| Route {
             name,
+            topic_name: name,
             addition: None,
             removal: None,
         });
@@ -66,6 +67,7 @@ impl World {
             cells: (0..cell_count).map(|index| Cell::new(index, capacity)).collect(),
             routes: routes.into(),
             record: Record::default(),
+            zone: None,
             reported_events: Default::default(),
             reported_topics: Default::default(),
         };
@@ -296,7 +298,13 @@ impl World {
                 .for_each(|old| self.close_connection(old)),
             3 => self.devices[device_index].pause_end = self.draw_end_time(),
             4 => self.site.cells[cell_index].outage_end = self.draw_end_time(),
-            5 => self.site.record.outage_end = self.draw_end_time(),
+            5 => {
+                self.site.record.outage_end = self.draw_end_time();
+                // In some of those outages, the zone's cell fails as well.
+                if let Some(zone) = self.site.zone.as_mut().filter(|_| cell_index == 1) {
+                    zone.outage_end = self.site.record.outage_end;
+                }
+            }
             6 => self.site.cells[cell_index].delete_events(),
             7 => {
                 let key = self.draw_filter();
@@ -324,10 +332,15 @@ impl World {
             .site
             .routes
             .iter_mut()
-            .find(|route| route.name == name && route.removal.is_none())
+            .find(|route| route.topic_name == name && route.removal.is_none())
         {
             Some(route) => route.removal = time,
-            None => self.site.routes.push(Route { name, addition: time, removal: None }),
+            None => self.site.routes.push(Route {
+                name,
+                topic_name: name,
+                addition: time,
+                removal: None,
+            }),
         }
         let current = self.devices.iter_mut().filter_map(|device| device.connection.as_mut());
         for connection in current.chain(&mut self.replaced_connections) {
@@ -335,9 +348,16 @@ impl World {
         }
     }
 
+    /// Gives each `dose` the second topic `alias`.
+    pub fn add_second_topic(&mut self) {
+        let route = Route { name: "dose", topic_name: "alias", addition: None, removal: None };
+        self.site.routes.push(route);
+    }
+
     pub fn end_faults(&mut self) {
         self.site.cells.iter_mut().for_each(|cell| cell.outage_end = self.site.now);
         self.site.record.outage_end = self.site.now;
+        self.site.zone.iter_mut().for_each(|zone| zone.outage_end = self.site.now);
         for index in 0..self.devices.len() {
             self.devices[index].pause_end = self.site.now;
             if self.devices[index].connection.is_none() {
@@ -346,10 +366,11 @@ impl World {
         }
     }
 
-    /// Checks that a value arrives while the record and all other cells have no majority.
+    /// Checks that a value arrives while the record, the zone and all other cells have no majority.
     pub fn check_isolated_value(&mut self) {
         let outage_end = Timestamp(u64::MAX);
         self.site.record.outage_end = outage_end;
+        self.site.zone.iter_mut().for_each(|zone| zone.outage_end = outage_end);
         self.site.cells[1..].iter_mut().for_each(|cell| cell.outage_end = outage_end);
         self.site.cells[0].outage_end = self.site.now;
         self.devices[0].pause_end = self.site.now;

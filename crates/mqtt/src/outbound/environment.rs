@@ -1,6 +1,7 @@
 //! Performs the I/O of a [`cellswarm_delivery::Delivery`].
 
 use std::num::{NonZeroU16, NonZeroU32};
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -32,7 +33,7 @@ use crate::drops::DropReason;
 use crate::pattern::is_deliverable_topic;
 use crate::payload::convert_outbound_payload;
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
-use crate::session_store::EntryKey;
+use crate::session_store::{EntryKey, take_spare_blocks};
 use crate::wire::create_release;
 
 /// From then on, values go out at QoS 0 while the client's packets wait behind its publishes.
@@ -45,6 +46,7 @@ pub enum Reply {
     Consumer(QueueKey, Box<ConsumerReply>),
     Group(QueueKey, Box<ConsumerReply>, GroupStart),
     Events(Box<EventBatch>),
+    SpareBlocks(Range<u16>),
 }
 
 /// The requests to cells that are in flight. An idle connection has no allocation for them.
@@ -380,6 +382,17 @@ impl Environment for ConnectionEnvironment<'_> {
 
     fn is_record_committed(&self, revision: u64) -> bool {
         self.connection.record.is_committed(crate::session_store::Revision(revision))
+    }
+
+    fn request_spare_blocks(&mut self, count: u16) {
+        let (session, epoch) = (self.connection.session.clone(), self.subscriptions.session_epoch);
+        self.requests.start_request(async move {
+            let control = &session.server.control;
+            let zone = control.node().get_zone().unwrap_or_default();
+            let numbers = take_spare_blocks(control, (&zone, session.client_key), epoch, count).await;
+            let log_error = |error: &CellError| tracing::warn!(%error, "cannot take spare packet IDs from the zone");
+            Ok(Reply::SpareBlocks(numbers.inspect_err(log_error).unwrap_or_default()))
+        });
     }
 }
 

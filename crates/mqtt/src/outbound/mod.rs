@@ -11,6 +11,7 @@ mod filter_list;
 mod group_starts;
 mod legacy_progress;
 mod removed_filters;
+mod spare_supply;
 mod subscriptions;
 mod zone_writer;
 
@@ -117,6 +118,7 @@ impl Outbound {
             exchange_capacity,
             abandoned_limit,
             reclaim_threshold: MAX_ASSIGNED_BLOCK_COUNT,
+            has_zone: connection.session.server.control.node().get_zone().is_some(),
         });
         Self {
             delivery,
@@ -279,7 +281,13 @@ impl Outbound {
         context: &mut Context,
         connection: &mut ConnectionContext,
     ) -> Result<(), CloseReason> {
-        if self.subscriptions.apply_changes(connection, &mut self.feeds, &mut self.delivery) {
+        let is_bridge = self.bridge.is_bridge(connection);
+        if self.subscriptions.apply_changes(
+            connection,
+            &mut self.feeds,
+            &mut self.delivery,
+            is_bridge,
+        ) {
             let (delivery, mut environment) = self.split_environment(connection);
             delivery.handle_selection_change(&mut environment);
         }
@@ -342,6 +350,11 @@ impl Outbound {
             Reply::Events(batch) => {
                 environment.clear_ended_values(&batch);
                 delivery.handle_read(&mut environment, *batch)
+            }
+            Reply::SpareBlocks(numbers) => {
+                delivery.handle_spare_blocks(numbers);
+                // The next write shows whether the zone needs more.
+                self.subscriptions.mark_zone_copy_outdated();
             }
         }
         Ok(true)

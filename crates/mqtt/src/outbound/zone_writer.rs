@@ -8,12 +8,14 @@ use bytes::Bytes;
 use cellswarm_types::{CellError, SwarmTime};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, try_join_all};
+use rmqtt_codec::types::QoS;
 use tokio::time::Instant;
 
 use super::filter::{Filter, FilterSource, StoredFilter};
+use super::spare_supply::SpareSupply;
 use crate::connection::ConnectionContext;
 use crate::epoch::ConnectionEpoch;
-use crate::session_store::{EntryKey, ZoneCopy, replace_zone_copy};
+use crate::session_store::{EntryKey, SpareBlocks, ZoneCopy, add_spare_blocks, replace_zone_copy};
 
 /// After a write has been in flight for this long, a SUBACK no longer waits for it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,6 +23,11 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_COPY_BYTES: usize = 32 << 10;
 /// The encoded size of a filter without its text, or of an entry without its value.
 const BYTES_PER_ITEM: usize = 32;
+
+/// Returns the spare blocks of the zone's entry, if the session may need more.
+pub type ZoneWrite = BoxFuture<'static, Result<Option<SpareBlocks>, CellError>>;
+/// A zone whose copy is deleted, and the spare blocks of that copy.
+type DeletedCopy = (String, SpareBlocks);
 
 #[derive(Default)]
 pub struct ZoneWriter {
@@ -33,9 +40,9 @@ pub struct ZoneWriter {
     pub session_epoch: Option<ConnectionEpoch>,
     pub is_outdated: bool,
     /// The write in flight, and the time from which it counts as stalled.
-    write: Option<(BoxFuture<'static, Result<(), CellError>>, Instant)>,
-    /// Returns the zones whose copies it has deleted.
-    deletion: Option<BoxFuture<'static, Result<Vec<String>, CellError>>>,
+    write: Option<(ZoneWrite, Instant)>,
+    deletion: Option<BoxFuture<'static, Result<Vec<DeletedCopy>, CellError>>>,
+    spare_supply: SpareSupply,
 }
 
 impl ZoneWriter {
@@ -62,6 +69,11 @@ impl ZoneWriter {
             writer.is_outdated = true;
             writer.is_zone_recorded = zones.extract_if(.., |other| other == zone).count() > 0;
         }
+        if !zones.is_empty() {
+            writer.get_or_insert_default();
+        }
+        let Some(writer) = writer else { return };
+        writer.spare_supply.load_record(entries);
         if zones.is_empty() {
             return;
         }
@@ -69,17 +81,17 @@ impl ZoneWriter {
         let delete_copy = move |zone: String| {
             let (control, client_key) = (session.server.control.clone(), session.client_key);
             async move {
-                let members = control.swarm.get_members();
+                let (members, mut blocks) = (control.swarm.get_members(), None);
                 if members.iter().any(|member| member.profile.zone.as_ref() == Some(&zone)) {
                     let is_earlier =
                         |stored: Option<&ZoneCopy>| stored.is_some_and(|copy| copy.epoch < epoch);
-                    replace_zone_copy(&control, (&zone, client_key), None, is_earlier).await?;
+                    blocks =
+                        replace_zone_copy(&control, (&zone, client_key), None, is_earlier).await?;
                 }
-                Ok(zone)
+                Ok((zone, blocks.unwrap_or_default()))
             }
         };
-        writer.get_or_insert_default().deletion =
-            Some(try_join_all(zones.into_iter().map(delete_copy)).boxed());
+        writer.deletion = Some(try_join_all(zones.into_iter().map(delete_copy)).boxed());
     }
 
     /// Returns this node's zone once, unless the record names it.
@@ -91,9 +103,15 @@ impl ZoneWriter {
         self.is_outdated && self.zone.is_some() && self.write.is_none()
     }
 
-    /// True if the zone's cell answers, but lacks a change.
-    pub fn is_writing(&self, now: Instant) -> bool {
-        self.write.as_ref().map_or(self.needs_write(), |(_, stall_time)| now < *stall_time)
+    /// True if the zone's cell answers, but lacks a change. That includes spare blocks, which would be lost
+    /// if the client left at its SUBACK.
+    pub fn is_writing(&self, connection: &ConnectionContext) -> bool {
+        let now = connection.now;
+        let awaits_blocks =
+            self.spare_supply.is_pending() && !connection.record.is_unavailable(now);
+        self.write
+            .as_ref()
+            .map_or(self.needs_write() || awaits_blocks, |(_, stall_time)| now < *stall_time)
     }
 
     /// True if no zone has a filter that the connection lacks.
@@ -117,7 +135,9 @@ impl ZoneWriter {
             copy.entries.extend_from_slice(&self.legacy_entries);
         }
         copy.complete_time = complete_time;
+        let mut needs_blocks = false;
         for (Filter { text, state, start_time }, source) in filters {
+            needs_blocks |= state.options.qos == QoS::ExactlyOnce;
             byte_count += BYTES_PER_ITEM + text.len();
             if byte_count > MAX_COPY_BYTES {
                 copy.complete_time = 0;
@@ -140,22 +160,31 @@ impl ZoneWriter {
                             || stored.filters.iter().all(|(text, ..)| copy.has_filter(text)))
                 })
             };
-            replace_zone_copy(&control, (&zone, client_key), Some(&copy), is_replaced).await
+            let blocks =
+                replace_zone_copy(&control, (&zone, client_key), Some(&copy), is_replaced).await?;
+            Ok(blocks.filter(|_| needs_blocks))
         };
         (self.write, self.is_outdated) =
             (Some((write.boxed(), connection.now + STALL_TIMEOUT)), false);
     }
 
-    pub fn take_write(&mut self) -> Option<BoxFuture<'static, Result<(), CellError>>> {
+    pub fn take_write(&mut self) -> Option<ZoneWrite> {
         self.write.take().map(|(write, _)| write)
     }
 
     /// A copy that cannot be stored ends no connection, because only a cut-off zone needs it.
-    pub fn poll_requests(&mut self, context: &mut Context, connection: &mut ConnectionContext) {
+    pub fn poll_requests(
+        &mut self,
+        context: &mut Context,
+        connection: &mut ConnectionContext,
+        session_epoch: ConnectionEpoch,
+    ) {
         let log_error = |error: &CellError| tracing::warn!(%error, "cannot update a zone's copy of an MQTT session");
         if let Some((write, stall_time)) = &mut self.write {
             if let Poll::Ready(result) = write.poll_unpin(context) {
-                _ = result.inspect_err(log_error);
+                if let Ok(Some(blocks)) = result.inspect_err(log_error) {
+                    self.spare_supply.handle_zone_numbers(blocks.get_numbers(session_epoch));
+                }
                 self.write = None;
             } else if connection.now < *stall_time {
                 connection.request_wake(*stall_time);
@@ -165,9 +194,25 @@ impl ZoneWriter {
             self.deletion.as_mut().map(|task| task.poll_unpin(context))
         {
             self.deletion = None;
-            for zone in result.inspect_err(log_error).into_iter().flatten() {
+            for (zone, blocks) in result.inspect_err(log_error).into_iter().flatten() {
                 connection.record.delete_entry(EntryKey::Zone(zone));
+                self.spare_supply.restore_numbers(connection, blocks.get_numbers(session_epoch));
             }
+        }
+        // The record can take back only the numbers that it has given away last.
+        if self.write.is_none()
+            && self.deletion.is_none()
+            && let Some(blocks) = self.spare_supply.poll_blocks(connection)
+            && let Some(zone) = self.zone.clone()
+        {
+            let (control, client_key) =
+                (connection.session.server.control.clone(), connection.session.client_key);
+            let write = async move {
+                add_spare_blocks(&control, (&zone, client_key), session_epoch, blocks).await?;
+                Ok(None)
+            };
+            self.write = Some((write.boxed(), connection.now + STALL_TIMEOUT));
+            self.poll_requests(context, connection, session_epoch);
         }
     }
 }

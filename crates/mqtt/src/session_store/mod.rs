@@ -15,6 +15,7 @@ mod eviction;
 mod golden;
 mod local_wills;
 mod replica_copy;
+mod spare_blocks;
 mod sweep;
 mod writer;
 mod zone_copy;
@@ -36,6 +37,7 @@ pub use local_wills::{LocalWill, LocalWills, persist_local_wills};
 pub use replica_copy::{RecordCopy, ReplicaCopy, read_local_copy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use spare_blocks::{SpareBlocks, add_spare_blocks, take_spare_blocks};
 pub use sweep::{Sweeper, start_sweeps};
 pub use writer::{RecordEvent, RecordWriter, Revision};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -123,6 +125,8 @@ pub enum EntryKey {
     RemovedFilters,
     /// A zone that may have a [`ZoneCopy`] of the session.
     Zone(String),
+    /// The numbers of the [`SpareBlocks`] that no zone has got.
+    SpareBlocks,
 }
 
 impl EntryKey {

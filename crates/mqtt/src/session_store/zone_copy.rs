@@ -20,7 +20,9 @@ use cellswarm_types::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{ClientKey, EntryKey, TOKEN_HASH_BYTES, decode_value, encode_value, scan_cell};
+use super::{
+    ClientKey, EntryKey, SpareBlocks, TOKEN_HASH_BYTES, decode_value, encode_value, scan_cell,
+};
 use crate::MqttServer;
 use crate::announcements::Announcement;
 use crate::epoch::ConnectionEpoch;
@@ -50,6 +52,8 @@ pub struct ZoneCopy {
     pub filters: Vec<(Box<str>, StoredFilter, FilterSource)>,
     /// The entries of the record that qualify the filters.
     pub entries: Vec<(EntryKey, Bytes)>,
+    /// The entry is their only holder, so a new copy takes them from the stored one.
+    pub spare_blocks: SpareBlocks,
 }
 
 impl ZoneCopy {
@@ -115,32 +119,60 @@ async fn evict_entries(control: &Control, zone: &str) -> Result<(), CellError> {
     write_entries(control, zone, Vec::new(), deletions).await
 }
 
-/// Replaces the entry of the client in `zone` with `copy`, if `is_replaced` holds for the stored one.
-/// Waits while the zone's cell is unavailable.
-pub async fn replace_zone_copy(
+pub(super) enum ZoneChange {
+    None,
+    Write(ZoneCopy),
+    Delete,
+}
+
+/// Applies the change that `decide` returns for the client's stored entry in `zone`, atomically, and returns
+/// its result. Waits while the zone's cell is unavailable. An attempt that has failed may have committed.
+pub(super) async fn update_zone_copy<T>(
     control: &Control,
     (zone, client_key): (&str, ClientKey),
-    copy: Option<&ZoneCopy>,
-    is_replaced: impl Fn(Option<&ZoneCopy>) -> bool,
-) -> Result<(), CellError> {
+    decide: impl Fn(Option<ZoneCopy>) -> (ZoneChange, T),
+) -> Result<T, CellError> {
     let key = encode_value(&client_key);
-    let replace_entry = || async {
+    let update_entry = || async {
         loop {
             let stored = read_entry(control, zone, client_key).await?;
-            if !is_replaced(stored.as_deref().map(decode_value).transpose()?.as_ref()) {
-                return Ok(());
-            }
-            let writes = vec![(key.clone(), copy.map(encode_value))];
+            let (value, output) = match decide(stored.as_deref().map(decode_value).transpose()?) {
+                (ZoneChange::None, output) => return Ok(output),
+                (ZoneChange::Write(copy), output) => (Some(encode_value(&copy)), output),
+                (ZoneChange::Delete, output) => (None, output),
+            };
+            let writes = vec![(key.clone(), value)];
             match write_entries(control, zone, vec![(key.clone(), stored)], writes).await {
                 Err(error) if error.code == ErrorCode::Conflict => {}
                 Err(error) if error.code == ErrorCode::StateTooLarge => {
                     evict_entries(control, zone).await?
                 }
-                result => return result,
+                result => return result.map(|()| output),
             }
         }
     };
-    retry_transient(replace_entry).await
+    retry_transient(update_entry).await
+}
+
+/// Replaces the entry of the client in `zone` with `copy`, if `is_replaced` holds for the stored one.
+/// It then returns the spare blocks of that entry, which `copy` keeps.
+pub async fn replace_zone_copy(
+    control: &Control,
+    (zone, client_key): (&str, ClientKey),
+    copy: Option<&ZoneCopy>,
+    is_replaced: impl Fn(Option<&ZoneCopy>) -> bool,
+) -> Result<Option<SpareBlocks>, CellError> {
+    let replace_entry = |stored: Option<ZoneCopy>| {
+        if !is_replaced(stored.as_ref()) {
+            return (ZoneChange::None, None);
+        }
+        let blocks = stored.unwrap_or_default().spare_blocks;
+        let change = copy.map_or(ZoneChange::Delete, |copy| {
+            ZoneChange::Write(ZoneCopy { spare_blocks: blocks.clone(), ..copy.clone() })
+        });
+        (change, Some(blocks))
+    };
+    update_zone_copy(control, (zone, client_key), replace_entry).await
 }
 
 impl MqttServer {

@@ -634,6 +634,7 @@ impl TopicSubscriptions {
         connection: &mut ConnectionContext,
         feeds: &mut Feeds,
         delivery: &mut Delivery,
+        is_bridge: bool,
     ) -> bool {
         self.remove_committed_filters(connection, Some(delivery));
         self.was_isolated |= !connection.record.is_loaded()
@@ -666,12 +667,13 @@ impl TopicSubscriptions {
             self.reserve_filter_memory(connection, None);
         }
         self.sweep_time.inspect(|&time| connection.request_wake(time));
-        // A deleted cell may have dropped commands of the session, or have ended values of its bridge.
-        feeds.start_feeds(
-            connection,
-            delivery,
-            connection.record.is_persistent().then_some(self.min_stored_time),
-        );
+        // A deleted cell may have dropped commands of the session. A bridged broker may retain its
+        // values from any earlier session.
+        let deleted_since = match is_bridge {
+            true => Some(0),
+            false => connection.record.is_persistent().then_some(self.min_stored_time),
+        };
+        feeds.start_feeds(connection, delivery, deleted_since);
         std::mem::take(&mut self.has_changes)
     }
 
@@ -820,7 +822,7 @@ impl TopicSubscriptions {
                 return false;
             } else if (self.awaits_start && self.is_filter_starting(connection.now))
                 || is_registering
-                || self.zone_writer.as_ref().is_some_and(|writer| writer.is_writing(connection.now))
+                || self.zone_writer.as_ref().is_some_and(|writer| writer.is_writing(connection))
                 || !(connection.record.is_committed(self.revision)
                     || connection.record.is_unavailable(connection.now))
             {

@@ -4,12 +4,12 @@ use std::task::Context;
 
 use bytes::Bytes;
 use cellswarm_types::{CellError, ClockInstant, SwarmTime};
-use futures_util::future::BoxFuture;
 
 use super::TopicSubscriptions;
 use crate::connection::ConnectionContext;
 use crate::outbound::feeds::Feeds;
 use crate::outbound::filter::{Filter, FilterSource};
+use crate::outbound::zone_writer::ZoneWrite;
 use crate::session_store::{EntryKey, RecordCopy, ZoneCopy, encode_value};
 use crate::termination::MAX_SESSION_EXPIRY_SECONDS;
 
@@ -55,7 +55,7 @@ impl TopicSubscriptions {
         }
     }
 
-    pub(super) fn mark_zone_copy_outdated(&mut self) {
+    pub fn mark_zone_copy_outdated(&mut self) {
         self.zone_writer.iter_mut().for_each(|writer| writer.is_outdated = true);
     }
 
@@ -75,7 +75,7 @@ impl TopicSubscriptions {
     /// Writes the filters to the zone once the record has them, or does not answer.
     pub fn poll_zone_copy(&mut self, context: &mut Context, connection: &mut ConnectionContext) {
         let Some(writer) = &mut self.zone_writer else { return };
-        writer.poll_requests(context, connection);
+        writer.poll_requests(context, connection, self.session_epoch);
         if writer.needs_write()
             && (connection.record.is_committed(self.revision)
                 || connection.record.is_unavailable(connection.now))
@@ -86,10 +86,7 @@ impl TopicSubscriptions {
     }
 
     /// Returns the last write of a connection that has ended.
-    pub fn finish_zone_copy(
-        &mut self,
-        connection: &ConnectionContext,
-    ) -> Option<BoxFuture<'static, Result<(), CellError>>> {
+    pub fn finish_zone_copy(&mut self, connection: &ConnectionContext) -> Option<ZoneWrite> {
         let may_expire = connection.terms.expiry_seconds < MAX_SESSION_EXPIRY_SECONDS;
         if self.zone_writer.as_ref()?.is_outdated || may_expire {
             let time = connection.session.server.control.node().read_clock().get_instant();
