@@ -4,7 +4,7 @@
 //!
 //! Neither overload nor an unavailable cell closes a connection. It stops reading instead, and keeps
 //! the client's keep-alive satisfied. The exception is a client whose deliveries or will depend on
-//! packets behind more publishes than the node can hold.
+//! packets behind more publishes than the node can hold. An idle connection may also be shed.
 
 use std::num::NonZeroU16;
 use std::pin::Pin;
@@ -17,15 +17,18 @@ use cellswarm_types::prefetch::prefetch_memory;
 use cellswarm_types::{CellError, ErrorCode};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
+use rmqtt_codec::types::QoS;
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet, PublishAck, PublishAck2};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
 use crate::inbound::{CALL_TIMEOUT, PacketHandling, PublishQueue};
 use crate::outbound::{Outbound, SessionCopy};
 use crate::output_memory::OutputMemory;
 use crate::session::{Session, Signal};
 use crate::session_store::{EntryKey, RecordEvent, RecordWriter, ZoneCopy};
+use crate::shedding::{CLIENT_CLOSE_TIMEOUT, SheddingState};
 use crate::termination::Termination;
 use crate::wire::{CloseReason, FixedHeader, PacketStream, is_failure_code};
 
@@ -135,6 +138,7 @@ pub struct Connection {
     last_ping_response_time: Instant,
     next_verification_time: Instant,
     read_state: ReadState,
+    shedding_state: SheddingState,
     /// Set while the filters are unknown, and the client has neither subscribed nor published.
     first_use_deadline: Option<Instant>,
     /// Set while the session has resumed without any copy, and its zone has yet to answer.
@@ -179,6 +183,7 @@ impl Connection {
             termination,
             keep_alive,
             read_state: ReadState::AwaitingClient,
+            shedding_state: SheddingState::NotSelected,
         }
     }
 
@@ -196,6 +201,9 @@ impl Connection {
                 "the node was suspended",
             ))
             .into();
+        }
+        if let SheddingState::Closing { deadline, .. } = self.shedding_state {
+            return self.poll_client_close(context, deadline).map(Ok);
         }
         self.handle_signals(context)?;
         if self.next_verification_time <= self.shared.now {
@@ -235,6 +243,55 @@ impl Connection {
             context.waker().wake_by_ref();
         }
         self.output_memory.charge_output(&mut self.shared, self.outbound.as_deref())?;
+        if self.shedding_state == SheddingState::Candidate {
+            self.shed_connection_if_idle(context);
+        }
+        self.shared.finish_poll(context);
+        Poll::Pending
+    }
+
+    /// Tells the client to use another node, unless that would interrupt an exchange.
+    fn shed_connection_if_idle(&mut self, context: &Context) {
+        let (shared, outbound) = (&mut self.shared, self.outbound.as_deref());
+        let is_idle = self.read_state == ReadState::AwaitingClient
+            && self.publishes.is_empty()
+            && self.publishes.receipts.count_open_exchanges() == 0
+            && shared.record.is_idle()
+            && shared.packets.is_idle()
+            && outbound.is_none_or(Outbound::is_idle);
+        if !is_idle {
+            return;
+        }
+        self.shedding_state = SheddingState::NotSelected;
+        let Session { server, client_key, client_label, has_client_id, .. } = &*shared.session;
+        // Without a client ID, the node could not tell that the client has returned.
+        if *has_client_id
+            && outbound.is_none_or(|outbound| outbound.tolerates_reconnection(shared))
+            && server.shedder.try_shed_client(shared.now, *client_key)
+        {
+            tracing::info!(client = &**client_label, "shedding an MQTT connection");
+            server.metrics.shed_connections.inc();
+            shared.packets.queue_packet(Disconnect::from(CloseReason::new_shedding()));
+            let deadline = shared.now + CLIENT_CLOSE_TIMEOUT;
+            self.shedding_state = SheddingState::Closing { deadline, is_skipping: false };
+            self.termination.is_shed = true;
+            context.waker().wake_by_ref();
+        }
+    }
+
+    /// Reads what a shed client has sent before it saw the end of the stream.
+    fn poll_client_close(&mut self, context: &mut Context, deadline: Instant) -> Poll<()> {
+        _ = self.shared.packets.poll_shutdown(context);
+        let (read_state, was_full) = (self.read_packets(context), self.publishes.is_full());
+        if matches!(read_state, Ok(ReadState::Closed) | Err(_))
+            || self.publishes.poll_progress(context, &mut self.shared).is_err()
+            || deadline <= self.shared.now
+        {
+            return Poll::Ready(());
+        } else if was_full && !self.publishes.is_full() {
+            context.waker().wake_by_ref();
+        }
+        self.shared.request_wake(deadline);
         self.shared.finish_poll(context);
         Poll::Pending
     }
@@ -304,6 +361,7 @@ impl Connection {
                     return Err(CloseReason::new_isolation());
                 }
                 Signal::Isolated | Signal::CutOff => {}
+                Signal::ShedIfIdle => self.shedding_state = SheddingState::Candidate,
             }
         }
         Ok(())
@@ -383,7 +441,7 @@ impl Connection {
                 return Ok(ReadState::AwaitingClient);
             };
             let Some(packet) = packet else { return Ok(ReadState::Closed) };
-            self.shared.session.record_contact(self.shared.now);
+            self.shared.session.record_packet(self.shared.now);
             match packet {
                 Packet::Disconnect(disconnect) => {
                     return self.handle_disconnect(&disconnect).map(|()| ReadState::Closed);
@@ -414,6 +472,17 @@ impl Connection {
         header: FixedHeader,
         handling: PacketHandling,
     ) -> Result<(), CloseReason> {
+        // The client resends a publish that has no acknowledgement, and later ones must not pass it.
+        if let SheddingState::Closing { is_skipping, .. } = &mut self.shedding_state {
+            let Packet::Publish(publish) = &packet else { return Ok(()) };
+            *is_skipping |= publish.qos != QoS::AtMostOnce;
+            if *is_skipping {
+                let reason = CloseReason::new_shedding().message;
+                let reason = DropReason::new("connection_closed", reason);
+                self.shared.session.record_dropped_publish(&publish.topic, &reason);
+                return Ok(());
+            }
+        }
         match packet {
             Packet::Publish(publish) => {
                 self.first_use_deadline = None;

@@ -396,6 +396,7 @@ async fn open_session(
         has_declared_will: will.is_some(),
         will,
         expiry_seconds,
+        is_shed: false,
     };
     if !is_session_present && !connect.client_id.is_empty() {
         let ending =

@@ -28,6 +28,7 @@ mod route_table;
 mod server;
 mod session;
 mod session_store;
+mod shedding;
 mod termination;
 mod waiting_commands;
 mod will;

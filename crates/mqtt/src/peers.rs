@@ -25,6 +25,7 @@ use crate::epoch::ConnectionEpoch;
 use crate::retry::compute_retry_delay;
 use crate::session::Signal;
 use crate::session_store::{ClientKey, ReplicaCopy, decode_value, encode_value, read_local_copy};
+use crate::shedding::DeviceLoad;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_QUERIES: usize = 16;
@@ -85,6 +86,7 @@ enum PeerRequest {
     ReadReplicaCopy(ClientKey),
     ReadAnnouncement(ClientKey),
     ListConnections(RangeInclusive<ClientPosition>),
+    GetDeviceLoad,
 }
 
 impl MqttServer {
@@ -142,6 +144,7 @@ impl MqttServer {
             PeerRequest::ListConnections(range) => {
                 encode_value(&self.registry.list_connections(&range))
             }
+            PeerRequest::GetDeviceLoad => encode_value(&self.shedder.get_load()),
             PeerRequest::ListDrops => encode_value(&self.drops.lock().list_drops()),
         }
     }
@@ -313,6 +316,10 @@ impl MqttServer {
         timeout: Duration,
     ) -> Result<Vec<ConnectionReport>, CellError> {
         self.call_peer(node, PeerRequest::ListConnections(range), timeout).await
+    }
+
+    pub(crate) async fn query_device_load(&self, node: ReplicaId) -> Result<DeviceLoad, CellError> {
+        self.call_peer(node, PeerRequest::GetDeviceLoad, SHORT_TIMEOUT).await
     }
 
     pub(crate) async fn query_replica_copy(

@@ -30,6 +30,7 @@ use crate::retry::{
 use crate::route_table::RouteTable;
 use crate::session::{Registry, Signal};
 use crate::session_store::{ClientKey, LocalWills, Sweeper, persist_local_wills, start_sweeps};
+use crate::shedding::Shedder;
 use crate::will::FinishedWillCalls;
 use crate::wire::{ByteStream, PacketStream};
 
@@ -44,6 +45,7 @@ pub struct MqttServer {
     pub(crate) shutdown: CancellationToken,
     pub(crate) registry: Registry,
     pub(crate) sweeper: Sweeper,
+    pub(crate) shedder: Shedder,
     pub(crate) drops: Mutex<DropTable>,
     pub(crate) local_wills: LocalWills,
     pub(crate) announcements: AnnouncementCache,
@@ -71,6 +73,7 @@ impl MqttServer {
             shutdown,
             registry: Registry::default(),
             sweeper: Sweeper::default(),
+            shedder: Shedder::default(),
             drops: Mutex::default(),
             stalled_publish_budget: MemoryBudget::new(STALLED_PUBLISH_BYTES),
             termination_permits: Semaphore::new(MAX_CLOSED_CONNECTIONS),
@@ -88,6 +91,7 @@ impl MqttServer {
         tokio::spawn(persist_local_wills(server.clone()));
         tokio::spawn(server.clone().serve_successor_queries());
         tokio::spawn(server.clone().distribute_signals());
+        tokio::spawn(server.clone().run_shedding_rounds());
         server
     }
 

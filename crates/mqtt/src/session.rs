@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Context;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use crate::client_list::{ClientPosition, ConnectionReport};
 use crate::drops::DropReason;
 use crate::epoch::ConnectionEpoch;
 use crate::session_store::{ClientIdentity, ClientKey, LastContact, Owner, SessionRecord};
+use crate::shedding::ConnectionLoad;
 
 #[derive(Clone, Copy)]
 pub enum Signal {
@@ -36,10 +37,12 @@ pub enum Signal {
     VerifyStatefulOwnership = 64,
     /// The same for the other connections, whose records matter only to their successors.
     VerifyStatelessOwnership = 128,
+    /// The connection is a candidate of a round of shedding.
+    ShedIfIdle = 256,
 }
 
 struct Signals {
-    pending: AtomicU8,
+    pending: AtomicU16,
     waker: AtomicWaker,
     /// Empty until the connection is accepted.
     epoch: OnceLock<ConnectionEpoch>,
@@ -48,13 +51,15 @@ struct Signals {
     start_time: Instant,
     /// From `start_time` to the last packet.
     last_contact_ms: AtomicU64,
+    /// The packets from the client in this round of shedding.
+    packet_count: AtomicU32,
     is_persistent: AtomicBool,
     is_closed: AtomicBool,
 }
 
 impl Signals {
     fn raise_signal(&self, signal: Signal) {
-        self.pending.fetch_or(signal as u8, Ordering::AcqRel);
+        self.pending.fetch_or(signal as u16, Ordering::AcqRel);
         self.waker.wake();
     }
 
@@ -112,6 +117,22 @@ impl Registry {
             }));
         }
         reports
+    }
+
+    /// Returns the load of each open connection in the `duration` since the previous call.
+    pub fn take_connection_loads(&self, duration: Duration) -> Vec<ConnectionLoad> {
+        let (clients, now, mut loads) = (self.0.lock(), Instant::now(), Vec::new());
+        for (&client_key, connections) in clients.iter() {
+            let open =
+                connections.iter().filter(|signals| !signals.is_closed.load(Ordering::Relaxed));
+            loads.extend(open.map(|signals| ConnectionLoad {
+                client_key,
+                packet_rate: signals.packet_count.swap(0, Ordering::Relaxed) as f32
+                    / duration.as_secs_f32(),
+                age: now - signals.start_time,
+            }));
+        }
+        loads
     }
 
     /// Signals the client's connections whose epoch is below `epoch`.
@@ -175,6 +196,7 @@ impl Session {
             credential: credential.clone(),
             start_time: Instant::now(),
             last_contact_ms: 0.into(),
+            packet_count: 0.into(),
             is_persistent: false.into(),
             is_closed: false.into(),
         });
@@ -199,6 +221,11 @@ impl Session {
     pub fn record_contact(&self, now: Instant) {
         let elapsed_ms = (now - self.signals.start_time).as_millis() as u64;
         self.signals.last_contact_ms.store(elapsed_ms, Ordering::Relaxed);
+    }
+
+    pub fn record_packet(&self, now: Instant) {
+        self.signals.packet_count.fetch_add(1, Ordering::Relaxed);
+        self.record_contact(now);
     }
 
     pub fn record_close(&self) {
@@ -245,8 +272,9 @@ impl Session {
             Signal::VerifyStatelessOwnership,
             Signal::Isolated,
             Signal::CutOff,
+            Signal::ShedIfIdle,
         ];
-        signals.into_iter().filter(move |&signal| pending & signal as u8 != 0)
+        signals.into_iter().filter(move |&signal| pending & signal as u16 != 0)
     }
 
     pub fn record_dropped_publish(&self, topic: &str, reason: &DropReason) {

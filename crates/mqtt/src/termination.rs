@@ -22,6 +22,7 @@ use crate::inbound::{CALL_TIMEOUT, PublishQueue};
 use crate::retry::{OPERATION_TIMEOUT, retry_transient};
 use crate::session::Session;
 use crate::session_store::{LocalWill, Owner, encode_value};
+use crate::shedding::RECONNECT_TIMEOUT;
 use crate::will::{EndedConnection, Will};
 use crate::wire::{CloseReason, PacketStream};
 
@@ -39,6 +40,8 @@ pub struct Termination {
     /// True if CONNECT had a will, also after a DISCONNECT has discarded it.
     pub has_declared_will: bool,
     pub expiry_seconds: u32,
+    /// True if the node has closed the connection to spread its load.
+    pub is_shed: bool,
 }
 
 impl Termination {
@@ -145,21 +148,17 @@ impl Termination {
             shared.record.abandon_claim();
         }
         if let Some(reason) = reason {
-            let CloseReason { code, message } = self.verify_reason(&shared.session, reason).await;
+            let reason = self.verify_reason(&shared.session, reason).await;
             tracing::info!(
                 client = &*shared.session.client_label,
-                reason = message,
+                reason = reason.message,
                 "closing an MQTT connection"
             );
             server
                 .metrics
                 .fenced_connections
-                .inc_by((code == DisconnectReasonCode::SessionTakenOver).into());
-            shared.packets.queue_packet(Disconnect {
-                reason_code: code,
-                reason_string: Some(message.into()),
-                ..Disconnect::default()
-            });
+                .inc_by((reason.code == DisconnectReasonCode::SessionTakenOver).into());
+            shared.packets.queue_packet(Disconnect::from(reason));
         }
         _ = timeout(CLOSE_TIMEOUT, shared.packets.close_gracefully()).await;
         // Without a permit the socket stays open, so that the connection limit bounds these tasks.
@@ -196,13 +195,16 @@ impl Termination {
 
     /// Returns the delay after which a sweep must continue.
     async fn end_session(&self, shared: &mut ConnectionContext) -> Option<Duration> {
-        let session = shared.session.clone();
+        let (session, end_time) = (shared.session.clone(), Some(Instant::now()));
+        // The record still names this connection meanwhile, so the next one discards the will.
+        if self.is_shed && self.will.is_some() {
+            _ = timeout(RECONNECT_TIMEOUT, session.server.shutdown.cancelled()).await;
+        }
         // The client of a stopping node keeps its will, and has until the sweep to reconnect.
         if session.server.shutdown.is_cancelled() && self.will.is_some() {
             _ = shared.record.flush_changes().await;
             return None;
         }
-        let end_time = Some(Instant::now());
         let run_will = async |will: &Will, owner| {
             let (client_key, epoch) = (session.client_key, self.epoch);
             let connection = EndedConnection { client_key, epoch, owner, end_time };

@@ -62,6 +62,10 @@ impl Feeds {
         !self.unavailable.is_empty()
     }
 
+    pub fn has_pattern(&self) -> bool {
+        !self.pattern_ids.is_empty()
+    }
+
     pub fn count_received_bytes(&self) -> usize {
         self.subscriber.count_received_bytes()
     }

@@ -40,6 +40,7 @@ use crate::MqttServer;
 use crate::connection::ConnectionContext;
 use crate::session::Signal;
 use crate::session_store::{EntryKey, RecordCopy, ZoneCopy, decode_value};
+use crate::shedding::CellTypeMask;
 use crate::wire::{CloseReason, create_release};
 
 /// Lets the node's other tasks run during a burst.
@@ -90,6 +91,8 @@ pub struct Outbound {
     pub feeds: Feeds,
     requests: Requests,
     bridge: Bridge,
+    /// The types of the cells whose batches have arrived.
+    cell_types: CellTypeMask,
     /// The zero of the timestamps of `delivery`.
     start_time: Instant,
 }
@@ -126,6 +129,7 @@ impl Outbound {
             feeds: Feeds::new(connection),
             requests: Requests::default(),
             bridge: Bridge::default(),
+            cell_types: CellTypeMask::default(),
             start_time: connection.now,
         }
     }
@@ -253,6 +257,24 @@ impl Outbound {
         self.delivery.has_backlog()
     }
 
+    /// False if the client could miss a command while it reconnects. A pattern would be read from every node.
+    pub fn tolerates_reconnection(&self, connection: &ConnectionContext) -> bool {
+        let queues_commands =
+            connection.record.is_persistent() && !self.subscriptions.has_qos_0_filter();
+        !self.feeds.has_pattern()
+            && (queues_commands
+                || !connection.session.server.shedder.has_command_type(self.cell_types))
+    }
+
+    /// True if every cell is available, and no event, fallback or SUBACK is pending.
+    pub fn is_idle(&self) -> bool {
+        !(self.has_backlog()
+            || self.has_pending_fallback()
+            || self.feeds.is_starting()
+            || self.feeds.has_unavailable_feed()
+            || self.subscriptions.has_pending_acknowledgement())
+    }
+
     /// Returns the memory that depends on the connection's events.
     pub fn count_bytes(&self) -> usize {
         self.delivery.count_bytes() + self.feeds.count_received_bytes() + self.bridge.count_bytes()
@@ -372,6 +394,7 @@ impl Outbound {
         if let Some(Update { subscription, kind: UpdateKind::Batch(batch) }) = update
             && connection.session.credential.covers_cell(&batch.cell)
         {
+            connection.session.server.shedder.record_batch(&batch, &mut self.cell_types);
             let (delivery, mut environment) = self.split_environment(connection);
             environment.clear_ended_values(&batch);
             delivery.handle_batch(&mut environment, subscription.index().wrapping_add(1), batch);

@@ -138,6 +138,11 @@ impl RecordWriter {
         self.next_batch.iter().flatten().map(count_change_bytes).sum()
     }
 
+    /// True if the record has answered, and has every change.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, State::Anonymous | State::Idle(_)) && self.next_batch.is_none()
+    }
+
     /// True if the connection must accept no further change of filters now.
     pub fn is_full(&self) -> bool {
         self.next_batch.as_ref().is_some_and(|batch| batch.len() >= MAX_BATCH_LENGTH)

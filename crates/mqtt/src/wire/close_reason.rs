@@ -2,7 +2,7 @@
 
 use cellswarm_types::{CellError, ErrorCode};
 use rmqtt_codec::error::DecodeError;
-use rmqtt_codec::v5::DisconnectReasonCode;
+use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode};
 
 #[derive(Debug, PartialEq)]
 pub struct CloseReason {
@@ -26,11 +26,24 @@ impl CloseReason {
         )
     }
 
+    pub fn new_shedding() -> Self {
+        Self::new(
+            DisconnectReasonCode::UseAnotherServer,
+            "this node has more devices than its CPU can serve; connect to another node",
+        )
+    }
+
     pub fn new_takeover() -> Self {
         Self::new(
             DisconnectReasonCode::SessionTakenOver,
             "a newer connection has the same client ID, or the swarm declared this node failed",
         )
+    }
+}
+
+impl From<CloseReason> for Disconnect {
+    fn from(CloseReason { code, message }: CloseReason) -> Self {
+        Self { reason_code: code, reason_string: Some(message.into()), ..Self::default() }
     }
 }
 

@@ -22,7 +22,7 @@ use rmqtt_codec::error::DecodeError;
 use rmqtt_codec::types::{Publish, QoS};
 use rmqtt_codec::v3;
 use rmqtt_codec::v5::{self, Connect, Packet};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio_util::codec::{Decoder, Encoder};
 use tokio_util::io::poll_read_buf;
 use version_3::{downgrade_packet, has_reserved_options, upgrade_packet};
@@ -307,6 +307,11 @@ impl PacketStream {
         true
     }
 
+    /// True if no part of a packet is buffered in either direction.
+    pub fn is_idle(&self) -> bool {
+        self.received.is_empty() && !self.needs_flush
+    }
+
     pub fn count_unsent_bytes(&self) -> usize {
         self.unsent.len()
     }
@@ -341,11 +346,16 @@ impl PacketStream {
         Poll::Ready(())
     }
 
+    /// Sends what is queued, and ends the output. The input stays readable.
+    pub fn poll_shutdown(&mut self, context: &mut Context) -> Poll<()> {
+        ready!(self.poll_flush(context));
+        Pin::new(&mut self.stream).poll_shutdown(context).map(|_| ())
+    }
+
     /// Sends what is queued, and discards input until the client closes its side. Closing a socket
     /// with unread input would reset it, and the client could then lose the last packets.
     pub async fn close_gracefully(&mut self) {
-        poll_fn(|context| self.poll_flush(context)).await;
-        _ = self.stream.shutdown().await;
+        poll_fn(|context| self.poll_shutdown(context)).await;
         while let Ok(1..) = self.stream.read(&mut [0; IDLE_BUFFER_BYTES]).await {}
     }
 

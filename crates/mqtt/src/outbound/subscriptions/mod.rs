@@ -690,6 +690,14 @@ impl TopicSubscriptions {
         self.filters.find_filter(text).is_some()
     }
 
+    pub fn has_pending_acknowledgement(&self) -> bool {
+        !self.acknowledgements.is_empty() || !self.removals.is_empty()
+    }
+
+    pub fn has_qos_0_filter(&self) -> bool {
+        self.filters.list_filters().any(|filter| filter.state.options.qos == QoS::AtMostOnce)
+    }
+
     /// Returns the parts of a [`cellswarm_delivery::Uncertainty`].
     pub fn get_uncertainty(
         &self,
