@@ -73,6 +73,9 @@ impl Maintenance {
         subscriptions: &Subscriptions,
     ) -> Timestamp {
         if self.next_tick_at <= context.now {
+            if self.next_tick_at == Timestamp::default() {
+                self.takeovers.record_failed_peer(context.local_replica(), context.now);
+            }
             self.next_tick_at = context.now + MAINTENANCE_INTERVAL;
             measure_paths(context);
             let is_congested = context.node.scheduler.load.was_recently_congested(context.now)

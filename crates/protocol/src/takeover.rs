@@ -1,4 +1,5 @@
-//! Takes over the cells of failed peers, whether or not a request waits for them.
+//! Takes over the cells of failed peers, whether or not a request waits for them. After a restart, the
+//! node counts as such a peer for its own cells with urgent timers or sends.
 //!
 //! # Invariant
 //!
@@ -8,7 +9,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use cellswarm_types::{CellId, ReplicaId, Timestamp};
+use cellswarm_types::{CellId, ReplicaId, Timestamp, ValueStatus};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -46,8 +47,8 @@ impl Takeovers {
         self.failure_times.entry(peer).or_insert(now);
     }
 
-    /// Queues the failed peers' cells for which it is this node's turn, those with timers or sends
-    /// first. Takes time linear in the number of replicas while there are such peers.
+    /// Queues the failed peers' cells for which it is this node's turn, those with urgent timers or
+    /// sends first. Takes time linear in the number of replicas while there are such peers.
     pub fn queue_cells(&mut self, context: &Context, replicas: &ReplicaTable) {
         let interval = if self.has_new_failure {
             URGENT_SCAN_INTERVAL_PER_REPLICA
@@ -67,23 +68,31 @@ impl Takeovers {
         (self.scanned_at, self.has_new_failure) = (Some(context.now), false);
         let failure_times = std::mem::take(&mut self.failure_times);
         let mut due_cells = Vec::new();
-        let has_failed_host =
-            |entry: &PackedEntry| failure_times.contains_key(&entry.replica.promised.proposer);
+        let has_failed_host = |PackedEntry { replica, .. }: &PackedEntry| {
+            let host = replica.promised.proposer;
+            failure_times.contains_key(&host)
+                && (host != context.local_replica() || replica.status == ValueStatus::PendingWork)
+        };
         for replica in replicas.view_replicas(has_failed_host) {
             let header = replica.record.header();
             let host = header.promised.proposer;
             let Some(&failure_time) = failure_times.get(&host) else { continue };
-            if !replica.needs_takeover(context) {
+            let needs_takeover = replica.needs_takeover(context);
+            // After a blackout, the cell's majority may still be booting.
+            if needs_takeover || replica.needs_resumption(context) {
+                self.failure_times.insert(host, failure_time);
+            }
+            if !needs_takeover {
                 continue;
             }
-            self.failure_times.insert(host, failure_time);
             let rank = replica.count_preferred_members(context);
             if context.now - failure_time >= RANK_DELAY * rank {
-                due_cells.push((rank, header.status.is_idle(), replica.record.cell));
+                let can_wait = header.status != ValueStatus::PendingWork;
+                due_cells.push((can_wait, rank, header.status.is_idle(), replica.record.cell));
             }
         }
         due_cells.sort_unstable_by_key(|&key| Reverse(key));
-        self.queued_cells = due_cells.into_iter().map(|(_, _, cell)| cell).collect();
+        self.queued_cells = due_cells.into_iter().map(|(.., cell)| cell).collect();
     }
 
     pub fn start_campaigns(&mut self, context: &mut Context, replicas: &mut ReplicaTable) {

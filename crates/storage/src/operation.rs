@@ -18,6 +18,8 @@ const ACCEPT_TAG: u8 = 6;
 const ACCEPT_IDLE_TAG: u8 = 7;
 /// The same with the status `PendingWork`.
 const ACCEPT_PENDING_TAG: u8 = 8;
+/// The same with the status `DeferrableTimers`.
+const ACCEPT_DEFERRABLE_TAG: u8 = 9;
 const MALFORMED: DecodeError = DecodeError("stored operation");
 
 /// One change of a cell. The concatenation of a cell's operations determines its state.
@@ -182,6 +184,7 @@ impl ReplicaDictionary {
                 match (ballot, status) {
                     (None, ValueStatus::Idle) => output.push(ACCEPT_IDLE_TAG),
                     (None, ValueStatus::PendingWork) => output.push(ACCEPT_PENDING_TAG),
+                    (None, ValueStatus::DeferrableTimers) => output.push(ACCEPT_DEFERRABLE_TAG),
                     _ => {
                         output.extend([ACCEPT_TAG, ballot.is_some().into()]);
                         ballot.inspect(|&ballot| self.encode_ballot(ballot, output));
@@ -201,6 +204,7 @@ impl ReplicaDictionary {
         let (ballot, status) = match *input.split_off_first().ok_or(MALFORMED)? {
             ACCEPT_IDLE_TAG => (None, ValueStatus::Idle),
             ACCEPT_PENDING_TAG => (None, ValueStatus::PendingWork),
+            ACCEPT_DEFERRABLE_TAG => (None, ValueStatus::DeferrableTimers),
             ACCEPT_TAG => {
                 let ballot = decode_next::<bool>(input)?.then(|| self.decode_ballot(input));
                 (ballot.transpose()?, self.decode_status(input)?)

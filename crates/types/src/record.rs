@@ -123,7 +123,7 @@ pub enum ValueStatus {
     /// The value has no timers or sends, and only loading it shows whether the cell is deleted.
     /// Disk formats 1 and 2, and `recover`, store this.
     Unexamined,
-    /// The value has timers or undelivered sends.
+    /// The value has undelivered sends, or timers of any kind.
     PendingWork,
     /// The value is the last of its epoch, if it is committed.
     Sealed { next: Box<Config>, next_status: NextEpochStatus },
@@ -136,6 +136,9 @@ pub enum ValueStatus {
     /// Like `Deleted`, and every member of this epoch has synced these contents. The cell
     /// therefore needs no host.
     Dormant,
+    /// The value has no sends, and only timers that repeat or were set for at least an hour. After an
+    /// outage, cells with `PendingWork` get their hosts first.
+    DeferrableTimers,
 }
 
 /// The status of an epoch's initial value. Disk formats 1 and 2 store the first two as a `bool`.
@@ -154,6 +157,10 @@ impl ValueStatus {
                 | Self::Dormant
                 | Self::Sealed { next_status: NextEpochStatus::Deleted, .. }
         )
+    }
+
+    pub fn has_timers_or_sends(&self) -> bool {
+        matches!(self, Self::PendingWork | Self::DeferrableTimers)
     }
 
     /// True if the value is known to have no timers, sends or errors.

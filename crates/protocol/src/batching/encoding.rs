@@ -62,7 +62,7 @@ impl Subject {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Change {
     pub version_step: u8,
-    /// `Idle`, `PendingWork` or `IdleWithErrors`.
+    /// `Idle`, `PendingWork`, `IdleWithErrors` or `DeferrableTimers`.
     pub status: ValueStatus,
     pub delta: Bytes,
 }
@@ -117,7 +117,8 @@ pub struct Batch {
     is_abbreviated: bool,
     /// Bit `n` is set if `Accept` number `n` has the status `PendingWork`.
     pending_work_bits: u64,
-    /// The same for `IdleWithErrors`. An `Accept` with neither bit is `Idle`.
+    /// The same for `IdleWithErrors`. An `Accept` with neither bit is `Idle`, and one with both has
+    /// `DeferrableTimers`.
     error_bits: u64,
     requests: Bytes,
 }
@@ -144,6 +145,10 @@ impl Batch {
             match request.change.as_ref().map(|change| &change.status) {
                 Some(ValueStatus::PendingWork) => batch.pending_work_bits |= 1 << request_count,
                 Some(ValueStatus::IdleWithErrors) => batch.error_bits |= 1 << request_count,
+                Some(ValueStatus::DeferrableTimers) => {
+                    batch.pending_work_bits |= 1 << request_count;
+                    batch.error_bits |= 1 << request_count;
+                }
                 _ => {}
             }
             batch.checksum = request.extend_checksum(batch.checksum);
@@ -217,12 +222,11 @@ impl Batch {
     }
 
     fn get_status(&self, index: usize) -> ValueStatus {
-        if self.pending_work_bits >> index & 1 == 1 {
-            ValueStatus::PendingWork
-        } else if self.error_bits >> index & 1 == 1 {
-            ValueStatus::IdleWithErrors
-        } else {
-            ValueStatus::Idle
+        match (self.pending_work_bits >> index & 1, self.error_bits >> index & 1) {
+            (0, 0) => ValueStatus::Idle,
+            (0, _) => ValueStatus::IdleWithErrors,
+            (_, 0) => ValueStatus::PendingWork,
+            _ => ValueStatus::DeferrableTimers,
         }
     }
 }

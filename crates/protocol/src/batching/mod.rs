@@ -114,8 +114,10 @@ impl Context<'_> {
                 base_ballot: None,
                 version_step: version_step @ 0..=255,
                 status:
-                    status
-                    @ (ValueStatus::Idle | ValueStatus::PendingWork | ValueStatus::IdleWithErrors),
+                    status @ (ValueStatus::Idle
+                    | ValueStatus::PendingWork
+                    | ValueStatus::IdleWithErrors
+                    | ValueStatus::DeferrableTimers),
                 delta,
             }) if delta.len() <= MAX_BATCH_BYTES / 2 => {
                 let change = Change {

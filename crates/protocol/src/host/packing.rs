@@ -50,7 +50,7 @@ impl Host {
     pub fn resume(record: &ReplicaRecord, lagging_ranks: VoteSet, read_round: u64) -> Self {
         let (name, accepted) = (&record.header().name, record.header().accepted);
         let mut host = Self::new(record, accepted.ballot, accepted);
-        let has_timers = record.header().status == ValueStatus::PendingWork;
+        let has_timers = record.header().status.has_timers_or_sends();
         host.pending_work = (!has_timers).then(PendingWork::default);
         host.replication.resume(lagging_ranks);
         if !is_mutation_active("woken_host_repeats_read_rounds") {

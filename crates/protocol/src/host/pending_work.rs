@@ -64,8 +64,10 @@ impl PendingWork {
     }
 
     pub fn get_status(&self) -> ValueStatus {
-        if self.timers.is_some() || self.has_sends {
+        if self.has_sends || self.timers.as_ref().is_some_and(|queue| queue.has_urgent_timer) {
             ValueStatus::PendingWork
+        } else if self.timers.is_some() {
+            ValueStatus::DeferrableTimers
         } else if self.last_error_time.is_some() {
             ValueStatus::IdleWithErrors
         } else if self.is_deleted {

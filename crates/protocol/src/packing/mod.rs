@@ -125,7 +125,8 @@ impl PackedReplica {
 
     fn trusts_host(&self, context: &Context, host: ReplicaId, seen_at: Option<Timestamp>) -> bool {
         let needs_periodic_check = !self.is_on_target
-            || matches!(self.status, ValueStatus::PendingWork | ValueStatus::Deleted);
+            || self.status.has_timers_or_sends()
+            || self.status == ValueStatus::Deleted;
         seen_at
             .is_some_and(|time| !needs_periodic_check || context.now - time < HOST_CHECK_INTERVAL)
             && self.promised == self.accepted.ballot

@@ -3,13 +3,14 @@
 use cellswarm_types::{CellId, Timestamp, ValueStatus, Version};
 
 const US_PER_SECOND: u64 = 1_000_000;
-const STATUSES: [ValueStatus; 6] = [
+const STATUSES: [ValueStatus; 7] = [
     ValueStatus::Idle,
     ValueStatus::PendingWork,
     ValueStatus::IdleWithErrors,
     ValueStatus::Unexamined,
     ValueStatus::Deleted,
     ValueStatus::Dormant,
+    ValueStatus::DeferrableTimers,
 ];
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -345,7 +345,16 @@ impl Replica {
         }
     }
 
-    /// True if this replica follows a host that is down or degraded, and a campaign can succeed.
+    /// True if this node hosted the cell until its restart, and knows no host for its urgent timers or sends.
+    pub fn needs_resumption(&self, context: &Context) -> bool {
+        let header = self.record.header();
+        self.is_restored
+            && header.promised.proposer == context.local_replica()
+            && header.status == ValueStatus::PendingWork
+            && self.maintenance.host_seen_at.is_none()
+    }
+
+    /// True if this replica's host is down, degraded or restarted, and a campaign can succeed.
     pub fn needs_takeover(&self, context: &Context) -> bool {
         let (promised, config) = (self.record.header().promised, self.record.config());
         let live_members = config.members.iter().filter(|&&member| !context.is_down(member));
@@ -353,6 +362,7 @@ impl Replica {
             && promised != Ballot::ZERO
             && !self.record.header().is_dormant()
             && (context.is_down(promised.proposer)
+                || self.needs_resumption(context)
                 || context.can_offload_unused_cell(promised.proposer, &self.record.header().status))
             && self.can_propose(context)
             && live_members.count() >= config.quorum_size()
@@ -379,9 +389,9 @@ impl Replica {
     fn is_host_check_due(&mut self, context: &Context) -> bool {
         let (header, local_replica) = (self.record.header(), context.local_replica());
         let host = header.promised.proposer;
-        let needs_periodic_check =
-            matches!(header.status, ValueStatus::PendingWork | ValueStatus::Deleted)
-                || !self.maintenance.is_on_target;
+        let needs_periodic_check = header.status.has_timers_or_sends()
+            || header.status == ValueStatus::Deleted
+            || !self.maintenance.is_on_target;
         let is_host_trusted =
             self.maintenance.host_seen_at.is_some_and(|time| {
                 !needs_periodic_check || context.now - time < HOST_CHECK_INTERVAL

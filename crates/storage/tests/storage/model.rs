@@ -132,6 +132,7 @@ impl Model {
                 next_status: cellswarm_types::NextEpochStatus::PendingWork,
             },
             3 => ValueStatus::PendingWork,
+            4 => ValueStatus::DeferrableTimers,
             _ => ValueStatus::Idle,
         };
         // Extending an entry yields a patch, whose result depends on every earlier delta.

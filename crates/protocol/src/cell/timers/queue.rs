@@ -12,6 +12,8 @@ use crate::cell::restoration::is_suspended;
 use crate::cell::{MetadataKey, get_metadata};
 
 const POSTPONEMENT: Duration = Duration::from_millis(100);
+/// A minute's wait for a host lengthens such a delay by under 2%.
+const MIN_DEFERRABLE_DELAY_MS: u64 = 3_600_000;
 
 #[derive(Default)]
 pub(crate) struct TimerQueue {
@@ -28,6 +30,8 @@ pub(crate) struct TimerQueue {
     postponed_until: Timestamp,
     pub failing_count: u32,
     pub parked_count: u32,
+    /// True if a timer has failed, or is a one-shot one without a long delay, such as a pump's `stop`.
+    pub has_urgent_timer: bool,
 }
 
 /// Returns the earlier of two due times, or `None` if they are on different clocks.
@@ -53,6 +57,11 @@ impl TimerQueue {
         timer_queue.cron_era = get_metadata(value, MetadataKey::CronEra);
         for (_, timer) in list_timers(value) {
             timer.list_due_times().for_each(|due_time| timer_queue.add_due_time(due_time));
+            let is_deferrable = match timer.kind {
+                TimerKind::Delay(delay) => delay.duration_ms >= MIN_DEFERRABLE_DELAY_MS,
+                _ => !timer.is_one_shot(),
+            };
+            timer_queue.has_urgent_timer |= !is_deferrable || timer.failure.is_some();
             if let TimerKind::Cron(schedule) = timer.kind {
                 timer_queue.add_cron_basis(schedule.basis);
             }
