@@ -70,6 +70,11 @@ const MAX_RETURN_INTERVAL: Duration = Duration::from_millis(60);
 const INVITATION_PAUSE: Duration = Duration::from_secs(3);
 /// Outlasts a dip in the rate of a hot cell.
 const DEDICATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A hot cell that has kept the node above this utilization, or 40% of a board's quota, for this long
+/// gets the node to itself. During a peak, the hand-overs would take the CPU time that the cell lacks.
+const EARLY_DEDICATION_UTILIZATION: f32 = 0.08;
+const EARLY_DEDICATION_DELAY: Duration = Duration::from_secs(10);
+const MAX_EARLY_HANDOVERS_PER_PASS: usize = 5;
 
 /// The state of a node at the end of its last congestion.
 #[derive(Clone, Copy, Default)]
@@ -115,8 +120,11 @@ pub(crate) struct HostBalancer {
     hot_cells: Vec<(MessageRate, CellId)>,
     /// Until then, the node counts as the host of a hot cell, and takes no other.
     hosts_hot_cell_until: Timestamp,
-    /// Until then, the node hosts only hot cells. A congestion starts it, and those cells extend it.
+    /// Until then, the node hosts only hot cells. A congestion or a lasting load starts it, and those
+    /// cells extend it.
     dedicated_until: Option<Timestamp>,
+    /// Since when hot cells have kept the node above [`EARLY_DEDICATION_UTILIZATION`].
+    hot_load_since: Option<Timestamp>,
     busiest_cells: BinaryHeap<Reverse<(MessageRate, CellId)>>,
     declined_at: FxHashMap<ReplicaId, Timestamp>,
     quiet_returns: RateBucket,
@@ -166,8 +174,11 @@ impl HostBalancer {
         if hot_rate > 0 {
             self.hosts_hot_cell_until = now + DEDICATION_TIMEOUT;
         }
-        if hot_rate > self.hosted_rate / 4 * 3
-            && (self.congested_since.is_some() || self.dedicated_until.is_some())
+        let is_mostly_hot = hot_rate > self.hosted_rate / 4 * 3;
+        self.hot_load_since = (is_mostly_hot && self.utilization > EARLY_DEDICATION_UTILIZATION)
+            .then(|| self.hot_load_since.unwrap_or(now));
+        if is_mostly_hot && (self.congested_since.is_some() || self.dedicated_until.is_some())
+            || self.hot_load_since.is_some_and(|time| now - time >= EARLY_DEDICATION_DELAY)
         {
             self.dedicated_until = Some(now + DEDICATION_TIMEOUT);
         }
@@ -178,6 +189,9 @@ impl HostBalancer {
         for Reverse((rate, cell)) in std::mem::take(&mut self.busiest_cells).into_sorted_vec() {
             cells.extend((remaining_rate > 0).then_some((rate, cell)));
             remaining_rate = remaining_rate.saturating_sub(rate.max(1));
+        }
+        if self.congested_at.is_none() {
+            cells.truncate(MAX_EARLY_HANDOVERS_PER_PASS);
         }
         cells
     }
@@ -394,6 +408,21 @@ mod tests {
         assert_eq!(cells, [hot_cells[2], hot_cells[0]]);
         let mut member = HostBalancer::default();
         assert!(member.reserve_capacity(800, false) && !member.reserve_capacity(900, false));
+    }
+
+    #[test]
+    fn lasting_hot_cell_of_a_busy_node_displaces_a_few_cells_per_pass() {
+        for (utilization, expected_count) in [(0.05, 0), (0.15, MAX_EARLY_HANDOVERS_PER_PASS)] {
+            let mut host = HostBalancer::default();
+            let counts = Vec::from_iter((1..=12).map(|seconds| {
+                let now = Timestamp::default() + Duration::from_secs(seconds);
+                host.record_load(now, false, false, utilization);
+                host.record_hot_cell(CellId(0), 1200);
+                (1..50).for_each(|id| host.record_movable_cell(CellId(id), 2, 1));
+                host.start_pass(now, seconds * 1300).len()
+            }));
+            assert_eq!((&counts[..11], counts[11]), (&[0; 11][..], expected_count));
+        }
     }
 
     #[test]
