@@ -35,7 +35,7 @@ and a header does not say when its timers are due. In the scripted cluster, with
 | The host stays down, and its successor takes over | 1 s |
 
 So packing is not the cause. At that rate, 20,000 cells take 40 to 70 s; a run of that size was stopped before its end. A site's board hosts 170 cells, which take under a second.
-Giving a restarted node's own cells to the queue of takeovers would fix it. That changes the load of every blackout, and needs a run of 300 boards (`known_issue_due_timers_wait`).
+Giving a restarted node's own cells to the queue of takeovers would fix it. That changes the load of every blackout, and was [done later](timers-after-blackouts.md) for urgent timers.
 
 **A takeover among 100,000 replicas** is slow, and peaked at 58 MiB without script processes. It now has a row in the known issues.
 
