@@ -8,10 +8,12 @@
 use cellswarm_types::memory::{EXECUTABLE_BYTES, NODE_BYTES};
 
 const MIB: i64 = 1 << 20;
-/// For page tables, kernel stacks and dirty pages, and for the growth between two samples.
+/// The kernel's objects and shared memory take 2.2 MiB. The rest is for the growth between two samples.
 const KERNEL_MARGIN_BYTES: i64 = 5 * MIB;
 /// A run adds megabytes to its process between two samples, so each child may take this much at once.
 const MIN_RESERVED_CHILD_BYTES: u64 = 8 << 20;
+/// The same for a single child below this size. It has only short runs, or a second child would exist.
+const MIN_RESERVED_SMALL_CHILD_BYTES: u64 = 4 << 20;
 /// The margin that remains if all children do.
 const RESERVED_MARGIN_BYTES: i64 = EXECUTABLE_BYTES as i64 + 4 * MIB;
 /// An unoptimized build maps more, and the kernel would evict the rest.
@@ -21,6 +23,8 @@ const SPARE_HEADROOM_BYTES: i64 = 8 * MIB;
 // Each step begins below this much headroom. Exhaustion begins at 0.
 const TRIMMING_HEADROOM_BYTES: i64 = 6 * MIB;
 const PRESSURE_HEADROOM_BYTES: i64 = 4 * MIB;
+/// A card delivers this much to the cache of chunks between two usual samples.
+const FAST_SAMPLING_HEADROOM_BYTES: i64 = 2 * MIB;
 const YIELDING_HEADROOM_BYTES: i64 = MIB;
 /// Beyond exhaustion, the value cache gives up this multiple of the excess. A step would empty it.
 const EXHAUSTED_YIELD_FACTOR: i64 = 3;
@@ -45,8 +49,12 @@ impl MemorySample {
     /// `children` has the anonymous bytes of each child process.
     pub fn new(own: ProcessMemory, children: &[u64], limit_bytes: u64) -> Self {
         let used_bytes = own.anonymous_bytes + children.iter().sum::<u64>();
+        let child_bytes = match *children {
+            [bytes] if bytes < MIN_RESERVED_SMALL_CHILD_BYTES => MIN_RESERVED_SMALL_CHILD_BYTES,
+            _ => MIN_RESERVED_CHILD_BYTES,
+        };
         let reserved_bytes: u64 =
-            children.iter().map(|&bytes| MIN_RESERVED_CHILD_BYTES.saturating_sub(bytes)).sum();
+            children.iter().map(|&bytes| child_bytes.saturating_sub(bytes)).sum();
         let executable_bytes = own.file_bytes.clamp(EXECUTABLE_BYTES as u64, MAX_EXECUTABLE_BYTES);
         let margin_bytes = (executable_bytes as i64 + KERNEL_MARGIN_BYTES)
             .max(reserved_bytes as i64 + RESERVED_MARGIN_BYTES);
@@ -66,6 +74,10 @@ impl MemorySample {
 
     pub fn is_under_pressure(&self) -> bool {
         self.headroom_bytes < PRESSURE_HEADROOM_BYTES
+    }
+
+    pub fn needs_fast_sampling(&self) -> bool {
+        self.headroom_bytes < FAST_SAMPLING_HEADROOM_BYTES
     }
 
     /// Returns the memory that the value cache must give to other uses.
@@ -90,6 +102,16 @@ mod tests {
             MemorySample { used_bytes: 0, headroom_bytes }.count_yielded_cache_bytes() >> 20
         };
         assert_eq!([i64::MAX, MIB, -(64 << 10), -2 * MIB].map(count_yielded_mib), [0, 0, 1, 7]);
+    }
+
+    /// The heap of a board with 2,000 cells grows from 30 to 37 MiB in a takeover.
+    #[test]
+    fn takeover_beside_one_small_script_process_causes_no_exhaustion() {
+        let own = ProcessMemory { anonymous_bytes: 37 << 20, file_bytes: 15 << 20 };
+        let is_exhausted =
+            |children: &[u64]| MemorySample::new(own, children, NODE_BYTES as u64).is_exhausted();
+        assert!(!is_exhausted(&[2 << 20]));
+        assert!(is_exhausted(&[4 << 20]) && is_exhausted(&[2 << 20; 2]));
     }
 
     #[test]

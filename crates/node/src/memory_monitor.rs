@@ -152,7 +152,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
                 displaced_bytes = excess_bytes;
                 _ = publish_state(displaced_bytes).await;
             }
-            if is_exhausted && release_time.elapsed() >= SAMPLE_INTERVAL {
+            if sample.is_exhausted() && release_time.elapsed() >= SAMPLE_INTERVAL {
                 release_free_pages();
                 release_time = Instant::now();
             }
@@ -162,8 +162,8 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
                 volatility_end_time = Instant::now() + SURVEY_INTERVAL;
             }
             previous = sample;
-            let interval =
-                if is_volatile || has_grown { VOLATILE_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL };
+            let is_fast = is_volatile || has_grown || sample.needs_fast_sampling();
+            let interval = if is_fast { VOLATILE_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL };
             tokio::time::sleep(interval).await;
         }
     }

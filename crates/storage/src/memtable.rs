@@ -18,6 +18,11 @@ pub(crate) struct UpdateCursor {
     pub byte_count: usize,
 }
 
+/// From this length on, `entries` has the capacity of a whole memtable, whose unused pages are not
+/// resident. A later reallocation could add megabytes at once to a node that is near its limit.
+const MAX_COPIED_BYTES: usize = 128 << 10;
+const RESERVED_BYTES: usize = 4 << 20;
+
 #[derive(Default)]
 pub(crate) struct Memtable {
     /// For each operation: the offset of the cell's previous one (`u32`), a length and the bytes.
@@ -31,6 +36,9 @@ impl Memtable {
         let offset = self.entries.len().try_into().expect("checkpoints keep it below 4 GiB");
         let previous = self.last_offsets.insert(cell, offset);
         let previous = previous.filter(|_| !starts_with_base(operation)).unwrap_or(NO_OFFSET);
+        if self.entries.len() >= MAX_COPIED_BYTES && self.entries.capacity() < RESERVED_BYTES {
+            self.entries.reserve_exact(RESERVED_BYTES - self.entries.len());
+        }
         self.entries.extend_from_slice(&previous.to_le_bytes());
         encode_bytes(operation, &mut self.entries);
     }
