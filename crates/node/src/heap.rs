@@ -30,14 +30,16 @@ fn split_huge_pages(range: Range<usize>) {
 /// all over the heap, and would miss the TLB for most. See journal/many-cells.md.
 ///
 /// A heap that is longer than `resident_bytes` has released pages, which must stay released.
-/// The call blocks while the kernel copies the pages that are not huge yet.
-pub fn collapse_into_huge_pages(resident_bytes: u64) {
+/// The call blocks while the kernel copies the pages that are not huge yet, among the first `max_bytes`.
+pub fn collapse_into_huge_pages(resident_bytes: u64, max_bytes: usize) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if let Some(range) = Some(get_heap_range()).filter(|range| range.len() as u64 <= resident_bytes)
     {
-        collapse_range(range);
+        let range = get_heap_range();
+        if range.len() as u64 <= resident_bytes {
+            collapse_range(range.start..range.start + range.len().min(max_bytes));
+        }
     }
-    let _ = resident_bytes;
+    let _ = (resident_bytes, max_bytes);
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

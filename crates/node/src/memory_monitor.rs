@@ -24,6 +24,10 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// After this growth between two samples, a node with little memory samples faster for a survey interval.
 const VOLATILE_GROWTH_BYTES: u64 = 2 << 20;
 const VOLATILE_SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
+/// A heap that has released pages gets huge ones again after this long, and in steps of this size.
+/// Copying all of it at once stops a board for 200 ms.
+const COLLAPSE_DELAY: Duration = Duration::from_secs(30);
+const COLLAPSE_STEP_BYTES: usize = 2 << 20;
 const CACHE_STEP_BYTES: u64 = 512 << 10;
 /// Pressure and exhaustion last this long. Otherwise each short dip would restore the full ceilings,
 /// and a flood would fill them within one sample.
@@ -93,7 +97,7 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
     };
     let (mut volatility_end_time, mut release_time) = (Instant::now(), Instant::now());
     let (mut pressure_end_time, mut exhaustion_end_time) = (Instant::now(), Instant::now());
-    let mut collapse = None;
+    let (mut collapse, mut collapse_time, mut collapsed_bytes) = (None, Instant::now(), usize::MAX);
     let mut previous = MemorySample::new(measure_process("self"), &[], limit_bytes);
     // The part of the cache that replicas or other uses have taken.
     let mut displaced_bytes = 0;
@@ -105,9 +109,15 @@ pub(crate) async fn monitor_memory(node: NodeHandle, limit_bytes: u64, cache_byt
         let threshold_bytes = PRESSURE_BYTES as u64 + extra_cache_bytes + extra_table_bytes;
         if is_under_memory_pressure() || previous.needs_trim() {
             release_free_pages();
-        } else if collapse.as_ref().is_none_or(JoinHandle::is_finished) {
+            (collapse_time, collapsed_bytes) = (Instant::now() + COLLAPSE_DELAY, 0);
+        } else if collapse_time <= Instant::now()
+            && collapse.as_ref().is_none_or(JoinHandle::is_finished)
+        {
             let anonymous_bytes = measure_process("self").anonymous_bytes;
-            collapse = Some(spawn_blocking(move || collapse_into_huge_pages(anonymous_bytes)));
+            collapsed_bytes = COLLAPSE_STEP_BYTES.saturating_add(collapsed_bytes);
+            collapse = Some(spawn_blocking(move || {
+                collapse_into_huge_pages(anonymous_bytes, collapsed_bytes)
+            }));
         }
         let (survey_time, mut children) = (Instant::now(), measure_child_processes());
         while survey_time.elapsed() < SURVEY_INTERVAL {
