@@ -129,3 +129,36 @@ For the 2.5 s after many peers have returned, an ingress now repeats its only re
 
 Writes alone do not reach 95% of the uplink's capacity 5 s after a blackout. Each of the 1,400 cells needs an election, and those take more bytes than the 20% that the load leaves in 5 s.
 Two seeds had 486 and 499 writes in a second with a backlog, against the 546 required. Only a cheaper election would change that, for example without the pre-vote.
+
+## The peak and the strip's return
+
+The questions for 300 boards: which messages are late in the windows that a [run of 600 s](heals-and-blackouts.md#target-c) missed, and does target C hold for its whole hour?
+
+One traced run of 150 s had the peak from 30 to 90 s, and a strip down from 60 to 120 s. It was ccd77682 without LTO or a profile, on 20 VMs, four of them with 19 to 38% steal time.
+It held 95 of 121 windows, and the worst had 1.30% late.
+
+| Late messages in 5 s, by their first cause | At the usual rate, 15 to 20 s | 55 to 60 s | After the strip's return, 125 to 130 s | All 6.3 million, % |
+| --- | --- | --- | --- | --- |
+| The device's TCP repeats the publish | 715 | 1,148 | 756 | 0.39 |
+| The commit, the host's queue or a proxy's queue | 2 | 5,936 | 398 | 0.16 |
+| A lost request or reply | 40 | 494 | 333 | 0.10 |
+| The ingress's window, or an ingress that reads late | 5 | 1,724 | 201 | 0.08 |
+| Others | 0 | 180 | 148 | 0.03 |
+
+- **Nothing on the node's side of the socket helps with TCP.** The lost packet is the device's own, so no tail loss probe, thin-stream option or timeout of the node applies. Those publishes mostly took 270 to 300 ms:
+  the device's least timeout of 205 ms and the usual latency. So delayed acknowledgements do not lengthen that timeout either. A lower latency would gain little: 5% of them for 10 ms, and 16% for 20 ms.
+- **The hottest cell's host** reached its quota during the peak, and had four fifths of the second row. Only then did it begin to hand over its other cells, which kept it there until 66 s.
+- **The returning strip** got 7,290 cells in one second, and requests waited for its loads. Hosts now pace the return of quiet cells.
+- Almost half of the lost requests had a first timeout of 160 ms or more, because a few slow answers had raised it. Capping it would gain about 0.03 points, and [earlier copies hurt near saturation](late-messages.md#each-change-by-itself), so it stays.
+
+### Dedicating a host before the peak
+
+A host whose hot cell has kept it above a utilization of 0.08 for 10 s now hands over ten of its other cells per second, the busiest first.
+Two pairs of simultaneous runs had 24 boards with 830 cells each, and one cell with 1,200 messages/s for 70 s and then 2,400. Both builds were without LTO. The hot cell's host gave away 543 cells in the first.
+
+| In the last minute | Before | After |
+| --- | --- | --- |
+| That host's CPU time, % of its quota | 85; 80 | 78; 71 |
+| The median board's | 53; 54 | 51; 54 |
+| That host's periods that exhausted the quota, % | 28; 26 | 14; 15 |
+| Worst 30 s of the run, % late | 0.42; 0.83 | 0.40; 0.51 |

@@ -147,3 +147,11 @@ The phases of 25,536 traced messages include the devices of degraded boards, who
 The late messages are spread evenly: the median host has 0.71%, and the 90th percentile 0.89%. One host had 2.27%, which was 8% of all late messages.
 Those windows were not traced in this run. In an earlier, traced one on 13 VMs, the late messages beyond TCP waited at the hottest cell's proxies, in the ingress queues of other busy cells, and for cells with two degraded replicas and a third on the lost strip.
 The next step is to trace 222 to 270 s with the changes for hot cells.
+
+## Two more traced heals
+
+The question was why a build without a profile had taken up to 6.6 s. ccd77682 without LTO, on 12 VMs, took 4.02 and 8.03 s.
+One VM needed 19.6 ms for the testbed's fixed task, and the others 3.6 to 8.2. In the first run, 195 of the 217 requests that were still open after 3.5 s had their ingress on it.
+
+In the second run, one of its boards had accepted 251 devices within a second of the partition, because the load generator's devices prefer a node that has just answered. It held 1,500 to 2,000 requests, and at 97% utilization completed 400 to 600 per second.
+All requests that took over 5 s waited there. So those figures are those of a board with a quarter of the usual CPU and nine times the usual devices. Later runs replace such VMs first.
