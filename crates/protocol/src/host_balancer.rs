@@ -417,7 +417,7 @@ mod tests {
             let counts = Vec::from_iter((1..=12).map(|seconds| {
                 let now = Timestamp::default() + Duration::from_secs(seconds);
                 host.record_load(now, false, false, utilization);
-                host.record_hot_cell(CellId(0), 1200);
+                host.record_busy_cell(CellId(0), 1200);
                 (1..50).for_each(|id| host.record_movable_cell(CellId(id), 2, 1));
                 host.start_pass(now, seconds * 1300).len()
             }));
