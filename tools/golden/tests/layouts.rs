@@ -42,7 +42,7 @@ fn normalize_line(line: &str) -> Option<String> {
     let code = line.split("//").next()?.trim();
     let is_relevant = !code.is_empty() && (!code.starts_with("#[") || code.starts_with("#[serde"));
     is_relevant.then(|| {
-        ["pub(crate) ", "pub(super) ", "pub "]
+        ["pub(crate) ", "pub(super) ", "pub(in crate::cell) ", "pub "]
             .iter()
             .fold(code.into(), |code: String, word| code.replace(word, ""))
     })

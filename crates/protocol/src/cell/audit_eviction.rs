@@ -17,9 +17,9 @@ const EVICTION_STEP_BYTES: usize = MAX_AUDIT_CELL_BYTES / 16;
 
 impl Transaction<'_> {
     pub(super) fn evict_audit_entries(&mut self) {
-        let state = self.value[Section::State].clone();
+        let state = self.cell.value[Section::State].clone();
         if state.byte_count() <= MAX_AUDIT_CELL_BYTES
-            || self.name.type_name().strip_prefix('$') != Some(AUDIT_CELL_KIND)
+            || self.cell.name.type_name().strip_prefix('$') != Some(AUDIT_CELL_KIND)
         {
             return;
         }
@@ -37,7 +37,7 @@ impl Transaction<'_> {
             && let Some((group_bytes, mut entries)) = groups.pop()
             && let Some((key, entry)) = entries.pop()
         {
-            self.set(Section::State, &key.0, None);
+            self.cell.set(Section::State, &key.0, None);
             total_bytes -= key.0.len() + entry.len();
             groups.push((group_bytes - key.0.len() - entry.len(), entries));
             newest = newest.into_iter().chain([(key, entry)]).min();
@@ -46,7 +46,7 @@ impl Transaction<'_> {
         if let Some(marker) = marker
             && state.get(EVICTION_KEY).is_none_or(|stored| *marker < *stored)
         {
-            self.set(Section::State, EVICTION_KEY, Some(marker.into()));
+            self.cell.set(Section::State, EVICTION_KEY, Some(marker.into()));
         }
     }
 }

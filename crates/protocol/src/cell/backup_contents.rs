@@ -81,14 +81,15 @@ impl Transaction<'_> {
     ) -> Result<(), CellError> {
         let value = decode_untrusted_value(&restoration.state, Version::MAX).map_err(|error| {
             ErrorCode::InvalidRequest
-                .with_message(format!("cannot restore cell {}: {error}", self.name))
+                .with_message(format!("cannot restore cell {}: {error}", self.cell.name))
         })?;
-        let (state, previous_state) = (&value[Section::State], self.value[Section::State].clone());
+        let (state, previous_state) =
+            (&value[Section::State], self.cell.value[Section::State].clone());
         if state.byte_count() > MAX_SYSTEM_STATE_BYTES {
             return Err(ErrorCode::StateTooLarge.with_message(format!(
                 "cell {} was not restored, because the state has {} bytes, above the limit of \
                  {MAX_SYSTEM_STATE_BYTES}",
-                self.name,
+                self.cell.name,
                 state.byte_count()
             )));
         }
@@ -96,19 +97,20 @@ impl Transaction<'_> {
             self.require_no_obligations("restored", "after which they run on the restored state")?;
         }
         for (key, _) in previous_state.iter().filter(|(key, _)| state.get(key).is_none()) {
-            self.set(Section::State, key, None);
+            self.cell.set(Section::State, key, None);
         }
         for (key, entry) in
             state.iter().filter(|&(key, entry)| previous_state.get(key) != Some(entry))
         {
-            self.set(Section::State, key, Some(Bytes::copy_from_slice(entry)));
+            self.cell.set(Section::State, key, Some(Bytes::copy_from_slice(entry)));
         }
-        let now = self.clock.calendar.unix_ms;
-        restore_earlier_samples(self, &value[Section::Metadata], now);
-        let deployment = restoration.deployment.max(self.get_metadata(MetadataKey::Deployment));
-        self.set_metadata(MetadataKey::Deployment, deployment);
-        self.set_metadata(MetadataKey::StateDeployment, restoration.state_deployment);
-        self.set_metadata(MetadataKey::StateVersion, restoration.state_version);
+        let now = self.cell.clock.calendar.unix_ms;
+        restore_earlier_samples(&mut self.cell, &value[Section::Metadata], now);
+        let deployment =
+            restoration.deployment.max(self.cell.get_metadata(MetadataKey::Deployment));
+        self.cell.set_metadata(MetadataKey::Deployment, deployment);
+        self.cell.set_metadata(MetadataKey::StateDeployment, restoration.state_deployment);
+        self.cell.set_metadata(MetadataKey::StateVersion, restoration.state_version);
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ use cellswarm_types::{BackupNumber, CellError, ErrorCode, Section, Value};
 use serde::{Deserialize, Serialize};
 
 use super::calendar::is_floor_key;
-use super::{MetadataKey, Transaction, decode_entry, get_metadata};
+use super::{CellEditor, MetadataKey, Transaction, decode_entry, get_metadata};
 
 /// The snapshot of an interrupted backup is dropped this long after the backup's start.
 const SNAPSHOT_LIFETIME_MS: u64 = 24 * 3600 * 1000;
@@ -54,15 +54,11 @@ pub(crate) fn get_backup_number(value: &Value) -> BackupNumber {
 }
 
 impl Transaction<'_> {
-    pub fn get_backup_number(&self) -> BackupNumber {
-        get_backup_number(self.value)
-    }
-
     /// True if the cell has never stored anything but a snapshot and a calendar floor.
     pub(super) fn is_cell_empty(&self) -> bool {
-        self.value[Section::State].is_empty()
+        self.cell.value[Section::State].is_empty()
             && Section::ALL.into_iter().all(|section| {
-                self.value[section]
+                self.cell.value[section]
                     .iter()
                     .all(|(key, _)| is_snapshot_key(section, key) || is_floor_key(section, key))
             })
@@ -70,40 +66,40 @@ impl Transaction<'_> {
 
     /// Makes the current value the snapshot of `backup`, unless the cell has reached that backup.
     pub fn take_snapshot(&mut self, backup: BackupNumber) {
-        if backup <= self.get_backup_number() {
+        if backup <= self.cell.get_backup_number() {
             return;
         }
         self.store_sender_entries();
-        self.drop_snapshot();
-        self.set_metadata(MetadataKey::Backup, backup);
+        self.cell.drop_snapshot();
+        self.cell.set_metadata(MetadataKey::Backup, backup);
         let state =
             if self.is_cell_empty() { SnapshotState::Empty } else { SnapshotState::Logging };
-        self.set_metadata(MetadataKey::SnapshotState, state);
-        self.snapshot_state = state;
+        self.cell.set_metadata(MetadataKey::SnapshotState, state);
+        self.cell.snapshot_state = state;
         self.log_stopped_delays();
     }
 
     /// Puts each delay into the undo log as it stands now, so that it does not elapse until the export.
     fn log_stopped_delays(&mut self) {
         let mut stopped = Value::default();
-        stopped[Section::Timers].clone_from(&self.value[Section::Timers]);
-        self.detach_value(&mut stopped);
+        stopped[Section::Timers].clone_from(&self.cell.value[Section::Timers]);
+        self.cell.timers().detach_value(&mut stopped);
         for (name, entry) in stopped[Section::Timers].iter() {
-            if self.value[Section::Timers].get(name) != Some(entry) {
+            if self.cell.value[Section::Timers].get(name) != Some(entry) {
                 let undo_key = create_undo_key(Section::Timers, name);
                 let undo_entry = Some(encode_undo_entry(Some(entry)));
-                self.changes.set(self.value, Section::Metadata, &undo_key, undo_entry);
+                self.cell.changes.set(self.cell.value, Section::Metadata, &undo_key, undo_entry);
             }
         }
     }
 
     /// Leaves a new cell out of the backup in progress, which therefore ends while cells are created.
     pub(super) fn exclude_new_cell_from_backup(&mut self) {
-        let backup = self.node.latest_backup;
-        let metadata = &self.value[Section::Metadata];
+        let backup = self.cell.node.latest_backup;
+        let metadata = &self.cell.value[Section::Metadata];
         if metadata.len() <= 1
             && metadata.iter().all(|(key, _)| is_floor_key(Section::Metadata, key))
-            && !self.has_backup_expired(backup)
+            && !self.cell.has_backup_expired(backup)
             && self.is_cell_empty()
         {
             self.take_snapshot(backup);
@@ -111,23 +107,25 @@ impl Transaction<'_> {
     }
 
     pub(super) fn export_snapshot(&mut self, backup: BackupNumber) -> Result<Bytes, CellError> {
-        if backup.saturating_sub(self.clock.swarm_time) > MAX_CLOCK_DIFFERENCE_MS {
+        if backup.saturating_sub(self.cell.clock.swarm_time) > MAX_CLOCK_DIFFERENCE_MS {
             return Err(ErrorCode::InvalidRequest
                 .with_message(format!("backup {backup} has not started; use `cellswarm backup`")));
         }
         self.take_snapshot(backup);
-        if self.get_backup_number() != backup || self.snapshot_state == SnapshotState::Absent {
+        if self.cell.get_backup_number() != backup
+            || self.cell.snapshot_state == SnapshotState::Absent
+        {
             return Err(ErrorCode::Conflict.with_message(format!(
                 "cell {} has no snapshot for backup {backup}: another backup has started, this one \
                  has lasted 24 hours, or the cell and its snapshot exceed \
                  {MAX_VALUE_BYTES_WITH_SNAPSHOT} bytes; run the backup again",
-                self.name
+                self.cell.name
             )));
         }
         let mut value = Value::default();
-        if self.snapshot_state == SnapshotState::Logging {
-            value.clone_from(self.value);
-            for (key, entry) in self.value[Section::Metadata].iter() {
+        if self.cell.snapshot_state == SnapshotState::Logging {
+            value.clone_from(self.cell.value);
+            for (key, entry) in self.cell.value[Section::Metadata].iter() {
                 if is_snapshot_key(Section::Metadata, key) {
                     value[Section::Metadata].set(key, None);
                 }
@@ -136,14 +134,20 @@ impl Transaction<'_> {
                 }
             }
         }
-        self.detach_value(&mut value);
+        self.cell.timers().detach_value(&mut value);
         Ok(value.encode())
     }
 
     pub(super) fn release_snapshot(&mut self, backup: BackupNumber) {
-        if self.get_backup_number() == backup {
-            self.drop_snapshot();
+        if self.cell.get_backup_number() == backup {
+            self.cell.drop_snapshot();
         }
+    }
+}
+
+impl CellEditor<'_> {
+    pub fn get_backup_number(&self) -> BackupNumber {
+        get_backup_number(self.value)
     }
 
     /// Updates the undo log before `key` gets `new_entry`.

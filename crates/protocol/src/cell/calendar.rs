@@ -15,7 +15,7 @@ use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{ClockInstant, ClockReading, Section, UnixTime, Value, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{MetadataKey, Transaction};
+use super::{CellEditor, MetadataKey};
 
 const FLOOR_KEY: [u8; 1] = [MetadataKey::CalendarFloor as u8];
 /// Read-only methods that read a steady clock cause one write in this time.
@@ -76,7 +76,7 @@ impl ReadLease {
     }
 }
 
-impl Transaction<'_> {
+impl CellEditor<'_> {
     pub(super) fn apply_calendar_floor(&mut self) {
         let floor: CalendarFloor = self.get_metadata(MetadataKey::CalendarFloor);
         let min_ms = floor.unix_ms.max(self.get_inherited_limit_ms(floor));

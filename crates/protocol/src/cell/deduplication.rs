@@ -158,9 +158,9 @@ impl Transaction<'_> {
                 ErrorCode::SequenceExpired,
                 "is older than the sender's window; an earlier attempt may have taken effect",
             ),
-            None if id
-                .since
-                .is_some_and(|since| !(entry.horizon..=self.base_version).contains(&since)) =>
+            None if id.since.is_some_and(|since| {
+                !(entry.horizon..=self.cell.base_version).contains(&since)
+            }) =>
             {
                 (
                     ErrorCode::SequenceExpired,
@@ -175,10 +175,10 @@ impl Transaction<'_> {
         };
         let details = SequenceDetails {
             highest_sequence: entry.get_highest_sequence(),
-            version: self.base_version,
+            version: self.cell.base_version,
         };
-        let error =
-            code.with_message(format!("sequence {} for cell {} {reason}", id.sequence, self.name));
+        let error = code
+            .with_message(format!("sequence {} for cell {} {reason}", id.sequence, self.cell.name));
         Some(self.create_answer(Err(CellError { sequence: Some(details), ..error })))
     }
 
@@ -219,13 +219,13 @@ impl Transaction<'_> {
                 let is_omitted = result.is_ok() && !sender.needs_reply_body();
                 let result = if is_omitted { &Ok(Bytes::new()) } else { result };
                 is_long = result.as_ref().is_ok_and(|body| body.len() > MAX_CACHED_REPLY_BYTES);
-                entry.add_reply(id, self.new_version, time_s, payload_hash, result);
+                entry.add_reply(id, self.cell.new_version, time_s, payload_hash, result);
             }
-            None => entry.add_sequence(id.sequence, id.retry_window, self.new_version, time_s),
+            None => entry.add_sequence(id.sequence, id.retry_window, self.cell.new_version, time_s),
         }
         entry.is_short_lived &= id.since.is_some();
         let may_release_block = previous_floor < entry.floor || previous_time_s < now_s;
-        self.is_changed = true;
+        self.cell.is_changed = true;
 
         let class = EvictionClass::from_entry(&key, entry);
         if entry.needs_block() || (may_release_block && entry.blocks.count > 0) {
@@ -250,7 +250,10 @@ impl Transaction<'_> {
     }
 
     pub(super) fn adjust_count(&mut self, key: MetadataKey, difference: isize) {
-        self.set_metadata(key, self.get_metadata::<usize>(key).saturating_add_signed(difference));
+        self.cell.set_metadata(
+            key,
+            self.cell.get_metadata::<usize>(key).saturating_add_signed(difference),
+        );
     }
 
     fn create_sender_entry(&self, id: &MessageId) -> SenderEntry {
@@ -258,7 +261,8 @@ impl Transaction<'_> {
         entry.is_short_lived = id.since.is_some();
         // A plain sender may have been evicted as a short-lived one, and may retry such a message.
         let class = EvictionClass::from_entry(&get_sender_key(id), &entry);
-        entry.horizon = self.get_metadata(class.unwrap_or(EvictionClass::ShortLived).horizon_key());
+        entry.horizon =
+            self.cell.get_metadata(class.unwrap_or(EvictionClass::ShortLived).horizon_key());
         entry
     }
 }

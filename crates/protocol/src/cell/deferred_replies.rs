@@ -68,7 +68,7 @@ impl Transaction<'_> {
                 _ => pending_count += 1,
             }
         }
-        let is_id_used = self.value[Section::Metadata].get(&create_key(deferral.id)).is_some();
+        let is_id_used = self.cell.value[Section::Metadata].get(&create_key(deferral.id)).is_some();
         if pending_count >= MAX_PENDING_REPLIES || is_id_used {
             return Err(create_pending_limit_error());
         }
@@ -92,9 +92,9 @@ impl Transaction<'_> {
             self.record_deferred_result(ids.filter(|id| is_publish(id)), payload_hash, &result);
             return self.create_answer(result);
         };
-        let expiry = Expiry { start: self.clock.get_instant(), lifetime_ms };
+        let expiry = Expiry { start: self.cell.clock.get_instant(), lifetime_ms };
         let pending = PendingReply { message_id, payload_hash, expiry, method: method.to_owned() };
-        self.put_encoded(Section::Metadata, &create_key(id), &pending);
+        self.cell.put_encoded(Section::Metadata, &create_key(id), &pending);
         self.create_answer(Err(CellError::from_pending_reply(lifetime_ms)))
     }
 
@@ -127,7 +127,7 @@ impl Transaction<'_> {
                 return Err(ErrorCode::Conflict.with_message(format!(
                     "sequence {sequence} of this sender awaits a deferred reply of cell {} for up to \
                      {remaining_ms} ms; nothing was reset, so retry after that, or use another sender name",
-                    self.name
+                    self.cell.name
                 )));
             }
             self.finish_pending_reply(key, None);
@@ -154,7 +154,7 @@ impl Transaction<'_> {
                 ..ErrorCode::SequenceReused.with_message(format!(
                     "sequence {} for cell {} belongs to a pending call with another method or \
                      payload; use a new sequence",
-                    id.sequence, self.name
+                    id.sequence, self.cell.name
                 ))
             },
             0 => {
@@ -167,30 +167,30 @@ impl Transaction<'_> {
     }
 
     fn list_pending_replies(&self) -> Vec<(EntryKey, PendingReply)> {
-        let entries = self.value[Section::Metadata].scan_prefix(&KEY_PREFIX);
+        let entries = self.cell.value[Section::Metadata].scan_prefix(&KEY_PREFIX);
         entries.map(|(key, entry)| (decode_entry(key), decode_entry(entry))).collect()
     }
 
     fn get_remaining_lifetime_ms(&self, pending: &PendingReply) -> u64 {
         let Expiry { start, lifetime_ms } = pending.expiry;
-        match self.clock.get_max_elapsed_ms(start) {
+        match self.cell.clock.get_max_elapsed_ms(start) {
             Some(elapsed_ms) => lifetime_ms.saturating_sub(elapsed_ms),
-            None if self.is_clock_ready() => 0,
+            None if self.cell.is_clock_ready() => 0,
             None => lifetime_ms,
         }
     }
 
     /// Without `reply`, or after the expiry, the outcome is `reply_expired`.
     fn finish_pending_reply(&mut self, key: EntryKey, reply: Option<Bytes>) {
-        let Some(entry) = self.value[Section::Metadata].get(&key) else { return };
+        let Some(entry) = self.cell.value[Section::Metadata].get(&key) else { return };
         let pending: PendingReply = decode_entry(entry);
         let result = reply
             .filter(|_| self.get_remaining_lifetime_ms(&pending) > 0)
             .ok_or_else(|| create_reply_expiry_error(&pending.method, pending.expiry.lifetime_ms));
         if let Err(error) = &result {
-            self.record_error(ErrorSource::Call, &pending.method, None, error);
+            self.cell.record_error(ErrorSource::Call, &pending.method, None, error);
         }
-        self.set(Section::Metadata, &key, None);
+        self.cell.set(Section::Metadata, &key, None);
         self.record_deferred_result(
             [&pending.message_id].into_iter(),
             pending.payload_hash,

@@ -27,39 +27,39 @@ impl Transaction<'_> {
         if !is_forced {
             self.require_no_obligations("deleted", "which drops the timers")?;
         }
-        self.clear_section(Section::State);
-        self.set_metadata(MetadataKey::StateVersion, 0u32);
-        self.clear_timers();
-        self.clear_events();
+        self.cell.clear_section(Section::State);
+        self.cell.set_metadata(MetadataKey::StateVersion, 0u32);
+        self.cell.timers().clear_timers();
+        self.cell.events().clear_events();
         self.expire_pending_replies();
-        self.clear_errors();
-        cellswarm_types::history::delete_all_series(self);
-        self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
+        self.cell.clear_errors();
+        cellswarm_types::history::delete_all_series(&mut self.cell);
+        self.cell.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
         Ok(())
     }
 
     /// Makes a cell in which no handler has succeeded count as deleted, unless it records an error.
     pub(super) fn mark_unused_cell_deleted(&mut self) {
-        if self.value[Section::Metadata].get(&MARKER_KEY).is_none() {
-            self.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
+        if self.cell.value[Section::Metadata].get(&MARKER_KEY).is_none() {
+            self.cell.put_encoded(Section::Metadata, &MARKER_KEY, &0u32);
         }
     }
 
     /// True if the value only stores the outcomes of requests that found no cell.
     pub(super) fn is_cell_absent(&self) -> bool {
-        self.value[Section::Metadata].get(&ABSENCE_KEY).is_some()
+        self.cell.value[Section::Metadata].get(&ABSENCE_KEY).is_some()
     }
 
     /// An absent cell also counts as deleted, so it is not listed, and becomes dormant.
     pub(super) fn mark_cell_absent(&mut self) {
         self.mark_unused_cell_deleted();
-        self.set_metadata(MetadataKey::Absence, 1u64);
+        self.cell.set_metadata(MetadataKey::Absence, 1u64);
     }
 
     /// Turns an absent cell into a new one that keeps the stored outcomes.
     pub(super) fn clear_absence(&mut self) {
         for key in [ABSENCE_KEY, MARKER_KEY] {
-            self.set(Section::Metadata, &key, None);
+            self.cell.set(Section::Metadata, &key, None);
         }
     }
 
@@ -69,8 +69,8 @@ impl Transaction<'_> {
         action: &str,
         effect_of_force: &str,
     ) -> Result<(), CellError> {
-        let timers = list_timers(self.value).filter(|(_, timer)| timer.is_one_shot());
-        let sends = self.value[Section::Outbox].iter().map(|(_, entry)| {
+        let timers = list_timers(self.cell.value).filter(|(_, timer)| timer.is_one_shot());
+        let sends = self.cell.value[Section::Outbox].iter().map(|(_, entry)| {
             format!("send to {}", decode_entry::<OutboxEntry>(entry).destination)
         });
         let mut names: Vec<_> =
@@ -84,7 +84,7 @@ impl Transaction<'_> {
         Err(ErrorCode::Conflict.with_message(format!(
             "cell {} was not {action}, because {count} of its one-shot timers and sends are pending: {}; \
              wait for them, or use --force (?force=true), {effect_of_force}",
-            self.name,
+            self.cell.name,
             names.join(", ")
         )))
     }

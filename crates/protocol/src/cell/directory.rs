@@ -58,7 +58,7 @@ pub fn list_directory_entries(value: &Value) -> impl Iterator<Item = (CellName, 
 
 impl Transaction<'_> {
     fn get_directory_entry(&self, name: &CellName) -> Option<(CellName, Creation)> {
-        let mut entry = self.value[Section::State].get(&get_key(name.id()))?;
+        let mut entry = self.cell.value[Section::State].get(&get_key(name.id()))?;
         let (name, config) = decode_next(&mut entry).expect("entries are protected by checksums");
         Some((name, Creation { config, floor: (!entry.is_empty()).then(|| decode_entry(entry)) }))
     }
@@ -71,12 +71,12 @@ impl Transaction<'_> {
         match self.get_directory_entry(name).filter(|entry| entry.0 == *name) {
             Some((_, creation)) => Ok(LookupResult::Present(creation)),
             None if !reads_time => Ok(LookupResult::Absent(None)),
-            None if !self.is_clock_ready() => Err(ErrorCode::Unavailable
-                .with_message(format!("the host of {} is still comparing clocks", self.name))),
+            None if !self.cell.is_clock_ready() => Err(ErrorCode::Unavailable
+                .with_message(format!("the host of {} is still comparing clocks", self.cell.name))),
             None => {
-                self.store_inherited_limit();
-                self.store_calendar_floor(true);
-                Ok(LookupResult::Absent(Some(self.clock.calendar.unix_ms)))
+                self.cell.store_inherited_limit();
+                self.cell.store_calendar_floor(true);
+                Ok(LookupResult::Absent(Some(self.cell.clock.calendar.unix_ms)))
             }
         }
     }
@@ -93,21 +93,21 @@ impl Transaction<'_> {
         {
             Some((stored_name, creation)) if stored_name == *name => Ok(creation),
             Some((stored_name, _)) => Err(create_collision_error(name, &stored_name)),
-            None if self.value[Section::State].byte_count() >= MAX_DIRECTORY_BYTES => {
+            None if self.cell.value[Section::State].byte_count() >= MAX_DIRECTORY_BYTES => {
                 Err(ErrorCode::TooLarge.with_message(format!(
                     "cell {name} was not created: {} has reached {MAX_DIRECTORY_BYTES} bytes",
-                    self.name
+                    self.cell.name
                 )))
             }
             None => {
-                self.enqueue_activation(name)?;
+                self.cell.outbox().enqueue_activation(name)?;
                 // A cell of this name may have existed before a restore or recovery of the directory, and
                 // the new one's fencing tokens must be higher.
-                let epoch = get_generation_start(get_generation(self.new_version));
+                let epoch = get_generation_start(get_generation(self.cell.new_version));
                 let config = Config { epoch, ..config.clone() };
-                let (mut entry, floor) = (encode(&(name, &config)), self.get_initial_floor());
+                let (mut entry, floor) = (encode(&(name, &config)), self.cell.get_initial_floor());
                 floor.inspect(|floor| encode_into(floor, &mut entry));
-                self.set(Section::State, &get_key(name.id()), Some(entry.into()));
+                self.cell.set(Section::State, &get_key(name.id()), Some(entry.into()));
                 Ok(Creation { config, floor })
             }
         }
@@ -116,7 +116,7 @@ impl Transaction<'_> {
     pub(super) fn list_cells(&self, after: Option<CellId>, limit: u32) -> Vec<CellName> {
         let after = after.map(get_key);
         let start = after.as_ref().map_or(Bound::Unbounded, |key| Bound::Excluded(&key[..]));
-        let entries = self.value[Section::State].iter_from(start).take(limit as usize);
+        let entries = self.cell.value[Section::State].iter_from(start).take(limit as usize);
         entries.map(|(_, entry)| decode_entry::<DirectoryEntry>(entry).0).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use cellswarm_types::{CellError, ErrorRecord, ErrorSource, Section, UnixTime, Value};
 
-use super::{MetadataKey, Transaction, decode_entry};
+use super::{CellEditor, MetadataKey, decode_entry};
 
 const KEY_PREFIX: [u8; 1] = [MetadataKey::Errors as u8];
 /// Each source has its own records, so that failing calls cannot displace a failed timer or send.
@@ -28,7 +28,7 @@ pub(crate) fn get_last_error_time(value: &Value) -> Option<UnixTime> {
     value[Section::Metadata].scan_prefix(&KEY_PREFIX).map(|(_, entry)| decode_entry(entry)).max()
 }
 
-impl Transaction<'_> {
+impl CellEditor<'_> {
     /// Counts a failure in the host's statistics, and stores nothing.
     pub(super) fn count_error(&mut self, source: ErrorSource) {
         self.error_counts[source as usize] += 1;

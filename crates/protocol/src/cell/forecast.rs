@@ -44,7 +44,7 @@ impl Transaction<'_> {
             Operation::Send(send) => {
                 let source = send.source.id();
                 let highest =
-                    get_inbox_entry(self.value, source).map(|entry| entry.highest_sequence);
+                    get_inbox_entry(self.cell.value, source).map(|entry| entry.highest_sequence);
                 try_add_id(source.0, send.sequence, &mut |sequence| Some(sequence) <= highest)?;
                 Some(self.describe_invocation(
                     &send.content.method,

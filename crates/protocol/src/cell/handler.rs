@@ -25,10 +25,12 @@ impl Transaction<'_> {
                 cause: request.get_cause().cloned(),
             },
             _ => {
-                let mut message =
-                    MessageContext::from_call(request.get_cause(), self.clock.calendar.unix_ms);
+                let mut message = MessageContext::from_call(
+                    request.get_cause(),
+                    self.cell.clock.calendar.unix_ms,
+                );
                 if let Some(cause) = &mut message.cause
-                    && let reset_count @ 1.. = count_sender_resets(self.value, request)
+                    && let reset_count @ 1.. = count_sender_resets(self.cell.value, request)
                 {
                     Arc::make_mut(cause).id = cause.id.add_resets(reset_count);
                 }
@@ -46,7 +48,7 @@ impl Transaction<'_> {
         is_read_only: bool,
         min_deployment: DeploymentNumber,
     ) -> Invocation {
-        self.store_inherited_limit();
+        self.cell.store_inherited_limit();
         self.describe_invocation(method, payload, message, is_read_only, min_deployment)
     }
 
@@ -61,14 +63,14 @@ impl Transaction<'_> {
     ) -> Invocation {
         Invocation {
             message,
-            state: self.value[Section::State].clone(),
+            state: self.cell.value[Section::State].clone(),
             is_read_only,
-            min_deployment: min_deployment.max(self.get_metadata(MetadataKey::Deployment)),
-            state_deployment: self.get_metadata(MetadataKey::StateDeployment),
-            state_version: self.get_metadata(MetadataKey::StateVersion),
-            time: self.clock.swarm_time,
-            calendar: self.clock.calendar.clone(),
-            ..Invocation::new(self.name.clone(), method, payload.clone())
+            min_deployment: min_deployment.max(self.cell.get_metadata(MetadataKey::Deployment)),
+            state_deployment: self.cell.get_metadata(MetadataKey::StateDeployment),
+            state_version: self.cell.get_metadata(MetadataKey::StateVersion),
+            time: self.cell.clock.swarm_time,
+            calendar: self.cell.clock.calendar.clone(),
+            ..Invocation::new(self.cell.name.clone(), method, payload.clone())
         }
     }
 
@@ -79,14 +81,14 @@ impl Transaction<'_> {
         kind: RunKind,
         is_read_only: bool,
     ) -> Result<Bytes, CellError> {
-        self.cause = outcome.cause;
+        self.cell.cause = outcome.cause;
         // A read or a failure also shows a deployment to the client, so the cell may not go back.
-        if outcome.deployment > self.get_metadata(MetadataKey::Deployment) {
-            self.set_metadata(MetadataKey::Deployment, outcome.deployment);
+        if outcome.deployment > self.cell.get_metadata(MetadataKey::Deployment) {
+            self.cell.set_metadata(MetadataKey::Deployment, outcome.deployment);
         }
-        outcome.log_lines.into_iter().for_each(|line| self.append_log_line(line));
+        outcome.log_lines.into_iter().for_each(|line| self.cell.events().append_log_line(line));
         if outcome.has_read_time {
-            self.store_calendar_floor(is_read_only);
+            self.cell.store_calendar_floor(is_read_only);
         }
         // Only the code knows whether the method of a send, a timer or a callback is read-only.
         if outcome.is_read_only && !is_read_only {
@@ -99,32 +101,35 @@ impl Transaction<'_> {
         if is_read_only || outcome.is_read_only {
             return Ok(effects.reply);
         }
-        let admissions = self.admit_sends(&effects.sends, kind)?;
-        self.check_timer_changes(&effects.timers)?;
-        check_series_changes(&self.value[Section::Metadata], &effects.series_changes)?;
-        self.reserve_event_capacity(&effects.events)?;
+        let admissions = self.cell.outbox().admit_sends(&effects.sends, kind)?;
+        self.cell.timers().check_timer_changes(&effects.timers)?;
+        check_series_changes(&self.cell.value[Section::Metadata], &effects.series_changes)?;
+        self.cell.events().reserve_event_capacity(&effects.events)?;
 
         // A one-shot timer parks only the timers that were due before it.
         if kind != RunKind::OneShotTimer {
-            self.park_overtaken_failures(&effects);
+            self.cell.timers().park_overtaken_failures(&effects);
         }
         let condition = (!effects.timers.is_empty()).then(|| RetryCondition::from_setter(&effects));
-        self.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
+        self.cell.set_metadata(MetadataKey::StateDeployment, outcome.deployment);
         effects
             .state_version
-            .inspect(|&version| self.set_metadata(MetadataKey::StateVersion, version));
-        effects.writes.into_iter().for_each(|(key, entry)| self.set(Section::State, &key, entry));
-        effects.range_writes.iter().for_each(|write| self.write_range(write));
-        effects.state_id.inspect(|&id| self.value[Section::State].set_content_id(id));
-        self.apply_series_changes(&effects.series_changes);
+            .inspect(|&version| self.cell.set_metadata(MetadataKey::StateVersion, version));
+        effects
+            .writes
+            .into_iter()
+            .for_each(|(key, entry)| self.cell.set(Section::State, &key, entry));
+        effects.range_writes.iter().for_each(|write| self.cell.write_range(write));
+        effects.state_id.inspect(|&id| self.cell.value[Section::State].set_content_id(id));
+        self.cell.apply_series_changes(&effects.series_changes);
         self.apply_deferred_replies(effects.deferred_replies);
-        effects.events.into_iter().for_each(|event| self.publish_event(event));
+        effects.events.into_iter().for_each(|event| self.cell.events().publish_event(event));
         std::iter::zip(effects.sends, admissions)
-            .for_each(|(send, admission)| self.enqueue_send(send, admission));
+            .for_each(|(send, admission)| self.cell.outbox().enqueue_send(send, admission));
         if !effects.timers.is_empty() {
-            self.anchor_delays();
+            self.cell.timers().anchor_delays();
         }
-        self.apply_timer_changes(effects.timers, condition.as_ref());
+        self.cell.timers().apply_timer_changes(effects.timers, condition.as_ref());
         Ok(effects.reply)
     }
 }

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use cellswarm_types::history::{self, HistoryRange, HistorySamples, HistoryStore, SeriesChange};
 use cellswarm_types::{CellError, ErrorCode, Section, Table};
 
-use super::Transaction;
+use super::CellEditor;
 
-impl HistoryStore for Transaction<'_> {
+impl HistoryStore for CellEditor<'_> {
     fn get_table(&self) -> &Table {
         &self.value[Section::Metadata]
     }
@@ -16,7 +16,7 @@ impl HistoryStore for Transaction<'_> {
     }
 }
 
-impl Transaction<'_> {
+impl CellEditor<'_> {
     pub(super) fn read_history(&self, range: &HistoryRange) -> Result<HistorySamples, CellError> {
         let names = history::list_series(self.get_table());
         if !names.contains(&range.series) {

@@ -111,7 +111,7 @@ impl Transaction<'_> {
         self.resume_pending_work();
         let SendContent { method, payload, catalog_revision, .. } = &send.content;
         let is_expired = self.has_send_expired(send);
-        let entry = get_inbox_entry(self.value, send.source.id());
+        let entry = get_inbox_entry(self.cell.value, send.source.id());
         let has_outcome =
             |sequence| entry.as_ref().is_some_and(|entry| sequence <= entry.highest_sequence);
         if let Some(entry) = &entry
@@ -155,7 +155,7 @@ impl Transaction<'_> {
         if self.has_send_expired(send) {
             return self.record_incoming_send(send, Err(create_send_expiry_error()));
         }
-        let (was_deleted, is_read_only) = (is_deleted(self.value), outcome.is_read_only);
+        let (was_deleted, is_read_only) = (is_deleted(self.cell.value), outcome.is_read_only);
         let reply_bytes = outcome.result.as_ref().map_or(0, |effects| effects.reply.len());
         if send.content.needs_reply && reply_bytes > MAX_EFFECT_PAYLOAD_BYTES {
             outcome.result = Err(ErrorCode::TooLarge.with_message(format!(
@@ -180,17 +180,17 @@ impl Transaction<'_> {
         let Err(error) = &result else { return answer };
         // An error record would list a cell that is deleted, or that no write was meant for.
         let creates_cell = !was_deleted && !is_read_only && error.code != ErrorCode::UnknownType;
-        if creates_cell || !is_deleted(self.value) {
-            self.record_error(ErrorSource::Call, &send.content.method, None, error);
+        if creates_cell || !is_deleted(self.cell.value) {
+            self.cell.record_error(ErrorSource::Call, &send.content.method, None, error);
         } else {
-            self.count_error(ErrorSource::Call);
+            self.cell.count_error(ErrorSource::Call);
         }
         answer
     }
 
     /// Drops what `source` no longer needs, which may be its whole entry.
     pub fn release_inbox_entry(&mut self, source: CellId, progress: SourceProgress) {
-        let Some(mut entry) = get_inbox_entry(self.value, source) else { return };
+        let Some(mut entry) = get_inbox_entry(self.cell.value, source) else { return };
         // The snapshot of the source may still hold the sends that it has removed since.
         if !is_mutation_active("progress_omits_backup_number") {
             self.take_snapshot(progress.backup);
@@ -200,8 +200,8 @@ impl Transaction<'_> {
         if entry.highest_sequence < progress.first_pending_sequence
             || is_mutation_active("evict_pending_source")
         {
-            let horizon = entry.last_version.max(self.get_metadata(MetadataKey::InboxHorizon));
-            self.set_metadata(MetadataKey::InboxHorizon, horizon);
+            let horizon = entry.last_version.max(self.cell.get_metadata(MetadataKey::InboxHorizon));
+            self.cell.set_metadata(MetadataKey::InboxHorizon, horizon);
             self.store_inbox_entry(source, None);
         } else if entry.outcomes.len() < outcome_count {
             self.store_inbox_entry(source, Some(&entry));
@@ -210,7 +210,7 @@ impl Transaction<'_> {
 
     fn has_send_expired(&self, send: &SendAttempt) -> bool {
         let expiry = send.content.expiry;
-        expiry.is_some_and(|(start, lifetime_ms)| self.clock.has_expired(start, lifetime_ms))
+        expiry.is_some_and(|(start, lifetime_ms)| self.cell.clock.has_expired(start, lifetime_ms))
     }
 
     /// Returns the status of a new send that cannot run now. `entry` is that of its source.
@@ -221,7 +221,7 @@ impl Transaction<'_> {
     ) -> Option<SendStatus> {
         // An unavailable source cannot release its outcomes. So the fuller the inbox is, the fewer
         // one source may hold, and the rest is reserved for the others.
-        let max_bytes = self.node.max_inbox_bytes;
+        let max_bytes = self.cell.node.max_inbox_bytes;
         let factor = match entry.map_or(0, |entry| entry.count_outcome_bytes(send.progress)) {
             // Only an error lets such a send store an outcome.
             0 if !send.content.needs_reply => 8,
@@ -229,11 +229,11 @@ impl Transaction<'_> {
             own_bytes if own_bytes <= max_bytes / 16 => 3,
             _ => 2,
         };
-        if 2 * self.get_metadata::<usize>(MetadataKey::InboxBytes) >= factor * max_bytes {
+        if 2 * self.cell.get_metadata::<usize>(MetadataKey::InboxBytes) >= factor * max_bytes {
             return Some(SendStatus::Deferred { cause: None });
         }
         let may_be_evicted =
-            entry.is_none() && send.since < self.get_metadata(MetadataKey::InboxHorizon);
+            entry.is_none() && send.since < self.cell.get_metadata(MetadataKey::InboxHorizon);
         (may_be_evicted && !is_mutation_active("ignore_inbox_horizon"))
             .then_some(SendStatus::NeedsSince)
     }
@@ -249,11 +249,11 @@ impl Transaction<'_> {
             self.mark_unused_cell_deleted();
         }
         let source = send.source.id();
-        let (outcomes, first_kept_sequence) = get_inbox_entry(self.value, source)
+        let (outcomes, first_kept_sequence) = get_inbox_entry(self.cell.value, source)
             .map_or((Vec::new(), 0), |entry| (entry.outcomes, entry.first_kept_sequence));
         let mut entry = InboxEntry {
             highest_sequence: send.sequence,
-            last_version: self.new_version,
+            last_version: self.cell.new_version,
             source: send.source.clone(),
             outcomes,
             first_kept_sequence,
@@ -271,15 +271,15 @@ impl Transaction<'_> {
         let key = get_key(source);
         let count_bytes = |entry: Option<&[u8]>| entry.map_or(0, |entry| key.len() + entry.len());
         let entry = entry.map(|entry| Bytes::from(encode(&(entry, entry.first_kept_sequence))));
-        let byte_count =
-            self.get_metadata::<usize>(MetadataKey::InboxBytes) + count_bytes(entry.as_deref());
-        let removed_bytes = count_bytes(self.value[Section::Metadata].get(&key));
-        self.set(Section::Metadata, &key, entry);
-        self.set_metadata(MetadataKey::InboxBytes, byte_count.saturating_sub(removed_bytes));
+        let byte_count = self.cell.get_metadata::<usize>(MetadataKey::InboxBytes)
+            + count_bytes(entry.as_deref());
+        let removed_bytes = count_bytes(self.cell.value[Section::Metadata].get(&key));
+        self.cell.set(Section::Metadata, &key, entry);
+        self.cell.set_metadata(MetadataKey::InboxBytes, byte_count.saturating_sub(removed_bytes));
     }
 
     fn create_receipt(&self, status: SendStatus) -> Answer {
-        let receipt = SendReceipt { status, backup: self.get_backup_number() };
+        let receipt = SendReceipt { status, backup: self.cell.get_backup_number() };
         self.create_answer(Ok(encode(&receipt).into()))
     }
 }

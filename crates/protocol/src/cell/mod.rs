@@ -7,16 +7,12 @@ mod audit_eviction;
 pub(crate) mod backup_contents;
 pub(crate) mod backup_snapshot;
 pub(crate) mod calendar;
-mod callback_table;
-mod consumers;
-mod current_values;
 mod deduplication;
 mod deferred_replies;
 pub(crate) mod deletion;
-mod delivery_log;
 pub(crate) mod directory;
+mod editor;
 pub(crate) mod error_log;
-mod event_buffer;
 mod events;
 mod forecast;
 mod handler;
@@ -24,7 +20,6 @@ mod history;
 pub(crate) mod inbox;
 mod operations;
 pub(crate) mod outbox;
-mod outbox_quota;
 mod reply_blocks;
 mod reply_list;
 pub(crate) mod restoration;
@@ -39,29 +34,26 @@ mod sender_sweep;
 mod session_quota;
 pub(crate) mod timers;
 mod validation;
-mod value_migration;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use backup_snapshot::SnapshotState;
-use bytes::Bytes;
-use cellswarm_types::codec::{decode, encode};
+use cellswarm_types::codec::decode;
 use cellswarm_types::version::{ClusterVersion, next};
 use cellswarm_types::{
-    BackupNumber, Cause, CellId, CellName, ClockReading, DeltaBuilder, ErrorSource, RangeWrite,
-    RecordHeader, Section, SwarmTime, UnixTime, Value, Version,
+    BackupNumber, CellId, ClockReading, DeltaBuilder, RecordHeader, Section, Value, Version,
 };
 pub(crate) use deferred_replies::FinishedCall;
+use editor::CellEditor;
+use events::EventStore;
 pub(crate) use forecast::ForecastIds;
 pub(crate) use operations::{Answer, Step};
+use outbox::Outbox;
 use send_cycles::{CycleResolution, DetectedCycle, WaitState};
 pub(crate) use sender_cache::SenderCache;
 pub(crate) use sender_reset::count_sender_resets;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-
-use crate::subscription::Segment;
+use timers::TimerTable;
 
 /// The keys of [`Section::Metadata`]. The discriminants are stored.
 #[derive(Clone, Copy)]
@@ -177,32 +169,15 @@ pub(crate) struct NodeView<'a> {
     pub find_resolution: &'a dyn Fn(CellId) -> Option<CycleResolution>,
 }
 
-/// One atomic step of a cell. It creates a version if it changes anything.
+/// One atomic step of a cell: a request, a timer's firing or a send's outcome. It creates a version if it
+/// changes anything.
 pub(crate) struct Transaction<'a> {
-    header: &'a RecordHeader,
-    name: &'a CellName,
-    value: &'a mut Value,
-    changes: &'a mut DeltaBuilder,
+    pub cell: CellEditor<'a>,
     senders: &'a mut SenderCache,
-    base_version: Version,
-    new_version: Version,
-    time: SwarmTime,
-    pub clock: ClockReading,
-    /// The host's own calendar time, or `None` while the cell knows a later epoch than the host.
-    host_unix_ms: Option<UnixTime>,
-    node: NodeView<'a>,
-    snapshot_state: SnapshotState,
-    /// The failures of this transaction, indexed by [`ErrorSource`].
-    pub error_counts: [u64; ErrorSource::ALL.len()],
     /// The host must pass these to its outbox.
     pub detected_cycles: Vec<DetectedCycle>,
     /// The host may have ingresses that wait for these.
     pub finished_calls: Vec<FinishedCall>,
-    is_changed: bool,
-    /// The cause of the events, sends and timers that the transaction adds.
-    cause: Option<Arc<Cause>>,
-    /// The events and log lines that the transaction has added.
-    segments: Vec<Segment>,
 }
 
 impl<'a> Transaction<'a> {
@@ -215,84 +190,13 @@ impl<'a> Transaction<'a> {
         clock: ClockReading,
         node: NodeView<'a>,
     ) -> Self {
-        let time = clock.swarm_time;
         let mut transaction = Self {
-            header,
-            name: &header.name,
-            snapshot_state: get_metadata(value, MetadataKey::SnapshotState),
-            value,
-            changes,
+            cell: CellEditor::new(header, value, changes, version, clock, node),
             senders,
-            base_version: version,
-            new_version: version + 1,
-            time,
-            host_unix_ms: Some(clock.calendar.unix_ms),
-            clock,
-            node,
-            error_counts: Default::default(),
             detected_cycles: Vec::new(),
             finished_calls: Vec::new(),
-            is_changed: false,
-            cause: None,
-            segments: Vec::new(),
         };
-        transaction.time = time.max(transaction.get_metadata(MetadataKey::Time));
-        transaction.apply_calendar_floor();
+        transaction.cell.apply_calendar_floor();
         transaction
-    }
-
-    /// The cell's version after this transaction.
-    pub fn version(&self) -> Version {
-        if self.is_changed { self.new_version } else { self.base_version }
-    }
-
-    /// The swarm time, raised to the latest that the cell has observed.
-    pub fn time(&self) -> SwarmTime {
-        self.time
-    }
-
-    fn set(&mut self, section: Section, key: &[u8], entry: Option<Bytes>) {
-        if self.snapshot_state == SnapshotState::Logging {
-            self.log_change(section, key, entry.as_deref());
-        }
-        self.changes.set(self.value, section, key, entry);
-        self.is_changed = true;
-    }
-
-    fn write_range(&mut self, write: &RangeWrite) {
-        if self.snapshot_state == SnapshotState::Logging {
-            let mut entry = self.value[Section::State].get(&write.key).unwrap_or_default().to_vec();
-            write.apply_to_value(&mut entry);
-            return self.set(Section::State, &write.key, Some(entry.into()));
-        }
-        self.changes.write_range(self.value, write);
-        self.is_changed = true;
-    }
-
-    fn put_encoded(&mut self, section: Section, key: &[u8], entry: &impl Serialize) {
-        self.set(section, key, Some(encode(entry).into()));
-    }
-
-    fn clear_section(&mut self, section: Section) {
-        for (key, _) in self.value[section].clone().iter() {
-            self.set(section, key, None);
-        }
-    }
-
-    fn get_metadata<T: DeserializeOwned + Default>(&self, key: MetadataKey) -> T {
-        get_metadata(self.value, key)
-    }
-
-    fn set_metadata<T: DeserializeOwned + Serialize + Default + PartialEq>(
-        &mut self,
-        key: MetadataKey,
-        entry: T,
-    ) {
-        if self.get_metadata::<T>(key) != entry {
-            match next::get_entry_prefix(self.node.cluster_version) {
-                Some(prefix) => self.put_encoded(Section::Metadata, &[key as u8], &(prefix, entry)),
-                None => self.put_encoded(Section::Metadata, &[key as u8], &entry),
-            }
-        }
     }
 }

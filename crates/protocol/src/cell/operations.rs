@@ -52,9 +52,9 @@ fn encode_body(body: impl Serialize) -> Bytes {
 
 impl Transaction<'_> {
     pub fn start_request(&mut self, request: &Request) -> Step {
-        if request.cell != *self.name {
+        if request.cell != *self.cell.name {
             return Step::Answer(
-                self.create_answer(Err(create_collision_error(&request.cell, self.name))),
+                self.create_answer(Err(create_collision_error(&request.cell, self.cell.name))),
             );
         }
         let step = self.deduplicate_request(request);
@@ -95,11 +95,15 @@ impl Transaction<'_> {
                 ));
             }
             Operation::ReadEvents { stream, start, current_values } => {
-                self.read_events(*stream, *start, *current_values).map(encode_body)
+                self.cell.events().read_events(*stream, *start, *current_values).map(encode_body)
             }
-            Operation::AccessConsumer(request) => self.access_consumer(request).map(encode_body),
-            Operation::ListSeries => Ok(encode_body(list_series(&self.value[Section::Metadata]))),
-            Operation::ReadHistory(range) => self.read_history(range).map(encode_body),
+            Operation::AccessConsumer(request) => {
+                self.cell.events().access_consumer(request).map(encode_body)
+            }
+            Operation::ListSeries => {
+                Ok(encode_body(list_series(&self.cell.value[Section::Metadata])))
+            }
+            Operation::ReadHistory(range) => self.cell.read_history(range).map(encode_body),
             Operation::GetVersion => Ok(Bytes::new()),
             Operation::Inspect => Ok(encode_body(self.describe_cell())),
             Operation::Scan { prefix, after, max_bytes } => {
@@ -117,11 +121,15 @@ impl Transaction<'_> {
             {
                 self.mark_cell_absent();
                 Err(ErrorCode::UnknownCell
-                    .with_message(format!("cell {} does not exist", self.name)))
+                    .with_message(format!("cell {} does not exist", self.cell.name)))
             }
             Operation::Delete { is_forced } => self.delete_cell(*is_forced).map(|()| Bytes::new()),
-            Operation::RetryTimer { name } => self.retry_timer(name).map(|()| Bytes::new()),
-            Operation::CancelTimer { name } => self.cancel_timer(name).map(|()| Bytes::new()),
+            Operation::RetryTimer { name } => {
+                self.cell.timers().retry_timer(name).map(|()| Bytes::new())
+            }
+            Operation::CancelTimer { name } => {
+                self.cell.timers().cancel_timer(name).map(|()| Bytes::new())
+            }
             Operation::ResetSenders { senders } => self.reset_senders(senders).map(encode_body),
             Operation::Resume => {
                 self.resume_pending_work();
@@ -135,7 +143,7 @@ impl Transaction<'_> {
                 return self.start_incoming_send(send, self.describe_message(request));
             }
             Operation::GetSourceProgress { destination } => {
-                Ok(encode_body(self.get_source_progress(*destination)))
+                Ok(encode_body(self.cell.outbox().get_source_progress(*destination)))
             }
             Operation::Export { backup } => self.export_snapshot(*backup),
             Operation::ReleaseSnapshot { backup } => {
@@ -148,8 +156,8 @@ impl Transaction<'_> {
             Operation::RestoreState(restoration) => {
                 self.restore_state(restoration).map(|()| Bytes::new())
             }
-            _ if !self.name.is_directory() => Err(ErrorCode::InvalidRequest
-                .with_message(format!("cell {} is not a directory cell", self.name))),
+            _ if !self.cell.name.is_directory() => Err(ErrorCode::InvalidRequest
+                .with_message(format!("cell {} is not a directory cell", self.cell.name))),
             Operation::Register { name, config } => {
                 self.register_cell(name, config).map(LookupResult::Present).map(encode_body)
             }
@@ -200,11 +208,11 @@ impl Transaction<'_> {
                 return self.create_answer(result);
             }
             // A read stays a read, even if it fails. An error record would list a deleted cell again.
-            (_, Err(_)) if is_read_only || is_deleted(self.value) => {
-                self.count_error(ErrorSource::Call)
+            (_, Err(_)) if is_read_only || is_deleted(self.cell.value) => {
+                self.cell.count_error(ErrorSource::Call)
             }
             (Operation::Call { method, .. }, Err(error)) => {
-                self.record_error(ErrorSource::Call, method, None, error)
+                self.cell.record_error(ErrorSource::Call, method, None, error)
             }
             (Operation::Call { method, .. }, Ok(_)) if let Some(deferral) = deferral => {
                 return self.defer_reply(request, method, deferral);
@@ -217,7 +225,7 @@ impl Transaction<'_> {
     /// Stores the failure of a new request that has expired, so that its successors can run.
     fn refuse_expired_request(&mut self, request: &Request) -> Option<Answer> {
         let expiry = request.get_expiry()?;
-        self.clock.has_expired(expiry.start, expiry.lifetime_ms).then(|| {
+        self.cell.clock.has_expired(expiry.start, expiry.lifetime_ms).then(|| {
             let message = format!(
                 "the message did not run within its expiry of {} ms, and had no effect",
                 expiry.lifetime_ms
@@ -227,28 +235,31 @@ impl Transaction<'_> {
     }
 
     pub(super) fn create_answer(&self, result: Result<Bytes, CellError>) -> Answer {
-        let version = if self.is_cell_absent() { 0 } else { self.version() };
+        let version = if self.is_cell_absent() { 0 } else { self.cell.version() };
         Answer { version, is_duplicate: false, result }
     }
 
     fn describe_cell(&mut self) -> CellDescription {
         // An inspection does not wait for the clock. It then shows a remaining lifetime of zero.
-        let _ = self.update_current_values();
-        let add_lifetime = |event: Event| (event.get_remaining_lifetime(&self.clock), event);
-        let (state, senders) = (&self.value[Section::State], &self.value[Section::Senders]);
+        let _ = self.cell.events().update_current_values();
+        let current_values = self.cell.events().list_current_values();
+        let timers = self.cell.timers().describe_timers();
+        let add_lifetime = |event: Event| (event.get_remaining_lifetime(&self.cell.clock), event);
+        let (state, senders) =
+            (&self.cell.value[Section::State], &self.cell.value[Section::Senders]);
         CellDescription {
-            config: self.header.config.clone(),
-            ballot_round: self.header.promised.round,
-            deployment: self.get_metadata(MetadataKey::Deployment),
+            config: self.cell.header.config.clone(),
+            ballot_round: self.cell.header.promised.round,
+            deployment: self.cell.get_metadata(MetadataKey::Deployment),
             key_count: state.len() as u64,
             state_bytes: state.byte_count() as u64,
             sender_count: self.count_all_senders() as u64,
             sender_bytes: senders.byte_count() as u64,
-            outbox_count: self.value[Section::Outbox].len() as u64,
-            is_deleted: is_deleted(self.value),
-            current_values: self.list_current_values().into_iter().map(add_lifetime).collect(),
-            timers: self.describe_timers(),
-            errors: list_errors(self.value),
+            outbox_count: self.cell.value[Section::Outbox].len() as u64,
+            is_deleted: is_deleted(self.cell.value),
+            current_values: current_values.into_iter().map(add_lifetime).collect(),
+            timers,
+            errors: list_errors(self.cell.value),
         }
     }
 
@@ -256,7 +267,7 @@ impl Transaction<'_> {
         let start =
             after.filter(|&after| after >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
         let (mut page, mut byte_count) = (StatePage::default(), 0);
-        for (key, entry) in self.value[Section::State]
+        for (key, entry) in self.cell.value[Section::State]
             .iter_from(start)
             .take_while(|(key, _)| key.starts_with(prefix))
         {
@@ -275,14 +286,14 @@ impl Transaction<'_> {
         conditions: &[KeyState],
         writes: &[KeyState],
     ) -> Result<(), CellError> {
-        let mut state = self.value[Section::State].clone();
+        let mut state = self.cell.value[Section::State].clone();
         if let Some((key, _)) =
             conditions.iter().find(|(key, expected)| state.get(key) != expected.as_deref())
         {
             return Err(ErrorCode::Conflict.with_message(format!(
                 "key \"{}\" of cell {} does not have the expected value",
                 key.escape_ascii(),
-                self.name
+                self.cell.name
             )));
         }
         for (key, entry) in writes {
@@ -291,13 +302,13 @@ impl Transaction<'_> {
         if state.byte_count() > MAX_SYSTEM_STATE_BYTES {
             return Err(ErrorCode::StateTooLarge.with_message(format!(
                 "state of cell {} would be {} bytes, above the limit of {MAX_SYSTEM_STATE_BYTES}; nothing was changed",
-                self.name,
+                self.cell.name,
                 state.byte_count()
             )));
         }
         self.check_session_quota(&state, writes)?;
-        writes.iter().for_each(|(key, entry)| self.set(Section::State, key, entry.clone()));
-        if state.is_empty() && self.name.type_name() == cellswarm_types::MODULE_TYPE {
+        writes.iter().for_each(|(key, entry)| self.cell.set(Section::State, key, entry.clone()));
+        if state.is_empty() && self.cell.name.type_name() == cellswarm_types::MODULE_TYPE {
             self.mark_unused_cell_deleted();
         }
         self.evict_audit_entries();
@@ -305,7 +316,7 @@ impl Transaction<'_> {
     }
 
     pub(super) fn raise_generation(&mut self, generation: u64) {
-        self.new_version = self.new_version.max(get_generation_start(generation));
-        self.is_changed = true;
+        self.cell.new_version = self.cell.new_version.max(get_generation_start(generation));
+        self.cell.is_changed = true;
     }
 }

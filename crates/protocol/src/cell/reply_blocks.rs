@@ -144,7 +144,8 @@ impl Transaction<'_> {
         blocks: BlockList,
     ) -> impl DoubleEndedIterator<Item = (BlockHeader, &[u8])> {
         (0..blocks.count).filter_map(move |index| {
-            let bytes = self.value[Section::Senders].get(&blocks.build_key(sender_key, index))?;
+            let bytes =
+                self.cell.value[Section::Senders].get(&blocks.build_key(sender_key, index))?;
             Some((decode_next(&mut &*bytes).ok()?, bytes))
         })
     }
@@ -212,7 +213,7 @@ impl Transaction<'_> {
         while entry.blocks.count > 0 {
             let key = entry.blocks.build_key(sender_key, 0);
             // Only an imported value can lack a block.
-            if let Some(bytes) = self.value[Section::Senders].get(&key) {
+            if let Some(bytes) = self.cell.value[Section::Senders].get(&key) {
                 let header: BlockHeader = decode_next(&mut &*bytes).unwrap_or_default();
                 if !is_obsolete(header, entry) {
                     return;
@@ -230,10 +231,10 @@ impl Transaction<'_> {
     }
 
     pub(super) fn store_block(&mut self, key: &[u8], bytes: Option<Bytes>) {
-        let was_stored = self.value[Section::Senders].get(key).is_some();
+        let was_stored = self.cell.value[Section::Senders].get(key).is_some();
         let difference = isize::from(bytes.is_some()) - isize::from(was_stored);
         self.adjust_count(MetadataKey::ReplyBlockCount, difference);
-        self.set(Section::Senders, key, bytes);
+        self.cell.set(Section::Senders, key, bytes);
     }
 }
 

@@ -124,7 +124,9 @@ impl Transaction<'_> {
         send: &SendAttempt,
         sends: &[CellSend],
     ) -> Result<RunKind, DeferralCause> {
-        let Some(usage) = self.measure_outbox(sends) else { return Ok(RunKind::Send) };
+        let Some(usage) = self.cell.outbox().measure_outbox(sends) else {
+            return Ok(RunKind::Send);
+        };
         let blockers = usage.list_blockers(sends, RunKind::Send);
         if blockers.is_empty() {
             return Ok(RunKind::Send);
@@ -142,11 +144,11 @@ impl Transaction<'_> {
         };
         // No resolution helps while a destination outside the cycle blocks the run too.
         for destination in blockers {
-            let state = (self.node.get_wait_state)(destination);
+            let state = (self.cell.node.get_wait_state)(destination);
             let probe = state.and_then(WaitState::get_probe);
             // A hub would otherwise need a proof for each pair of a source and a destination.
             let current_resolution = match probe {
-                Some(_) => (self.node.find_resolution)(source),
+                Some(_) => (self.cell.node.find_resolution)(source),
                 None => state.and_then(|state| state.get_resolution(source)),
             };
             if current_resolution >= Some(resolution) {

@@ -105,7 +105,7 @@ impl Transaction<'_> {
         match entries.entry(sender) {
             Entry::Occupied(cached) => Some(cached.into_mut()),
             Entry::Vacant(vacancy) => {
-                let bytes = self.value[Section::Senders].get(&sender.to_key())?;
+                let bytes = self.cell.value[Section::Senders].get(&sender.to_key())?;
                 batch_senders.push(sender);
                 Some(vacancy.insert(CachedEntry {
                     entry: SenderEntry::decode_stored(bytes),
@@ -127,11 +127,11 @@ impl Transaction<'_> {
     /// Moves the changes of the batch into the value. Their messages have created versions that are
     /// not proposed yet, so this creates no further one.
     pub fn store_sender_entries(&mut self) {
-        let was_changed = std::mem::take(&mut self.is_changed);
+        let was_changed = std::mem::take(&mut self.cell.is_changed);
         self.senders.was_used = true;
         self.store_open_segment();
         self.store_changed_entries();
-        if self.is_changed {
+        if self.cell.is_changed {
             self.expire_old_segments();
             self.store_changed_entries();
             self.sweep_senders();
@@ -139,7 +139,7 @@ impl Transaction<'_> {
                 self.compact_senders();
             }
         }
-        self.is_changed = was_changed;
+        self.cell.is_changed = was_changed;
     }
 
     /// Stores every cached entry, and empties the cache. This must precede any other access to the
@@ -170,7 +170,7 @@ impl Transaction<'_> {
                 occupied.remove();
             }
             if bytes.is_some() {
-                self.set(Section::Senders, &sender.to_key(), bytes);
+                self.cell.set(Section::Senders, &sender.to_key(), bytes);
             }
         }
         if self.senders.entries.is_empty() {

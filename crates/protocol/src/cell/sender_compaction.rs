@@ -104,22 +104,22 @@ impl EvictionClass {
 
 impl Transaction<'_> {
     pub(super) fn get_time_s(&self) -> u64 {
-        self.time / 1000
+        self.cell.time / 1000
     }
 
     pub(super) fn count_senders(&self, class: EvictionClass) -> usize {
-        self.get_metadata(class.count_key())
+        self.cell.get_metadata(class.count_key())
     }
 
     pub(super) fn count_all_senders(&self) -> usize {
-        let block_count = self.get_metadata(MetadataKey::ReplyBlockCount);
-        self.value[Section::Senders].len().saturating_sub(block_count)
+        let block_count = self.cell.get_metadata(MetadataKey::ReplyBlockCount);
+        self.cell.value[Section::Senders].len().saturating_sub(block_count)
     }
 
     pub(super) fn remove_sender(&mut self, key: &[u8], entry: &mut SenderEntry) {
         self.drop_blocks(key, entry, |_, _| true);
         self.detach_slot(key);
-        self.set(Section::Senders, key, None);
+        self.cell.set(Section::Senders, key, None);
     }
 
     fn count_plain_senders(&self) -> usize {
@@ -135,24 +135,24 @@ impl Transaction<'_> {
         Err(ErrorCode::TooManySenders.with_message(format!(
             "cell {} has had {MAX_PLAIN_SENDERS} permanent senders within 30 days; reuse a sender \
              name, or mark this sender as short-lived with Cell-Since",
-            self.name
+            self.cell.name
         )))
     }
 
     fn evict_idle_plain_sender(&mut self) -> bool {
         let now_s = self.get_time_s();
-        if now_s < self.get_metadata(MetadataKey::NextPlainEvictionTime) {
+        if now_s < self.cell.get_metadata(MetadataKey::NextPlainEvictionTime) {
             return false;
         }
         self.release_sender_entries();
-        let senders = self.value[Section::Senders].clone();
+        let senders = self.cell.value[Section::Senders].clone();
         let (mut oldest_time_s, mut oldest_key) = (u64::MAX, &[][..]);
         for (key, bytes) in list_sender_entries(&senders) {
             let mut entry = SenderEntry::decode_stored(bytes);
             // Disk formats 1 and 2 store no time, so the idle period of such an entry starts now.
             if entry.activity.time_s == 0 {
                 entry.activity.time_s = now_s;
-                self.set(Section::Senders, key, Some(entry.encode()));
+                self.cell.set(Section::Senders, key, Some(entry.encode()));
             }
             if EvictionClass::from_entry(key, &entry).is_none() {
                 (oldest_time_s, oldest_key) =
@@ -160,7 +160,7 @@ impl Transaction<'_> {
             }
         }
         let eviction_time_s = oldest_time_s.saturating_add(PLAIN_IDLE_TIMEOUT_S);
-        self.set_metadata(MetadataKey::NextPlainEvictionTime, eviction_time_s);
+        self.cell.set_metadata(MetadataKey::NextPlainEvictionTime, eviction_time_s);
         let is_idle = eviction_time_s <= now_s;
         if let Some(bytes) = senders.get(oldest_key).filter(|_| is_idle) {
             self.remove_sender(oldest_key, &mut SenderEntry::decode_stored(bytes));
@@ -171,7 +171,7 @@ impl Transaction<'_> {
     /// Omits the log, which bounds its own size.
     fn count_entry_bytes(&self) -> usize {
         let log_bytes = self.senders.log.as_ref().map_or(0, |log| log.byte_count);
-        self.value[Section::Senders].byte_count() - log_bytes
+        self.cell.value[Section::Senders].byte_count() - log_bytes
     }
 
     pub(super) fn has_large_sender_section(&self) -> bool {
@@ -186,10 +186,11 @@ impl Transaction<'_> {
         if !is_large && sender_count < MIN_SENDERS_FOR_IDLE_EVICTION {
             return false;
         }
-        let growth_bytes =
-            self.count_entry_bytes().saturating_sub(self.get_metadata(MetadataKey::CompactedBytes));
+        let growth_bytes = self
+            .count_entry_bytes()
+            .saturating_sub(self.cell.get_metadata(MetadataKey::CompactedBytes));
         let elapsed_s =
-            self.get_time_s().saturating_sub(self.get_metadata(MetadataKey::CompactionTime));
+            self.get_time_s().saturating_sub(self.cell.get_metadata(MetadataKey::CompactionTime));
         let may_shrink = is_large
             || (self.count_senders(EvictionClass::Transient) >= MIN_SENDERS_FOR_IDLE_EVICTION
                 && !self.evicts_gradually());
@@ -201,22 +202,22 @@ impl Transaction<'_> {
     /// Evicts or shrinks the entries of the least recent senders.
     pub(super) fn compact_senders(&mut self) {
         self.release_sender_entries();
-        let senders = self.value[Section::Senders].clone();
+        let senders = self.cell.value[Section::Senders].clone();
         let mut entries: Vec<_> = list_sender_entries(&senders)
             .map(|(key, bytes)| (key, bytes, SenderEntry::decode_stored(bytes)))
             .collect();
         entries.sort_by_key(|(_, _, entry)| Reverse(entry.last_version));
         EvictionClass::ALL.into_iter().for_each(|class| self.evict_senders(class, &mut entries));
         self.drop_old_replies(entries);
-        self.set_metadata(MetadataKey::CompactedBytes, self.count_entry_bytes());
-        self.set_metadata(MetadataKey::CompactionTime, self.get_time_s());
+        self.cell.set_metadata(MetadataKey::CompactedBytes, self.count_entry_bytes());
+        self.cell.set_metadata(MetadataKey::CompactionTime, self.get_time_s());
     }
 
     fn evict_senders(&mut self, class: EvictionClass, entries: &mut Vec<DecodedEntry>) {
         // A quarter is evicted at once, so that the cost is amortized.
         let is_over_limit = self.count_senders(class) > class.max_count();
         let max_count = if is_over_limit { class.max_count() * 3 / 4 } else { class.max_count() };
-        let (mut count, mut horizon) = (0, self.get_metadata::<u64>(class.horizon_key()));
+        let (mut count, mut horizon) = (0, self.cell.get_metadata::<u64>(class.horizon_key()));
         entries.retain_mut(|(key, _, entry)| {
             if EvictionClass::from_entry(key, entry) != Some(class) {
                 return true;
@@ -231,9 +232,9 @@ impl Transaction<'_> {
             }
             is_retained
         });
-        self.set_metadata(class.count_key(), count);
+        self.cell.set_metadata(class.count_key(), count);
         if !is_mutation_active("evict_without_horizon") {
-            self.set_metadata(class.horizon_key(), horizon);
+            self.cell.set_metadata(class.horizon_key(), horizon);
         }
     }
 
@@ -263,12 +264,13 @@ impl Transaction<'_> {
             entry.shrink(&LATEST_REPLY_LIMITS.add_ranges(logged_count), recent_count);
             latest_bytes += entry.count_latest_bytes();
             // The newest reply has not left yet, so a retransmission may need it.
-            if latest_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.version() {
+            if latest_bytes > LATEST_REPLY_BUDGET_BYTES && entry.last_version != self.cell.version()
+            {
                 entry.shrink(&COMPACT_LIMITS.add_ranges(logged_count), recent_count);
             }
             let bytes = entry.encode();
             if bytes != stored_bytes {
-                self.set(Section::Senders, key, Some(bytes));
+                self.cell.set(Section::Senders, key, Some(bytes));
             }
         }
     }

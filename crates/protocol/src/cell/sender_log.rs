@@ -155,7 +155,7 @@ impl Transaction<'_> {
     }
 
     fn replay_sender_log(&mut self) {
-        let senders = self.value[Section::Senders].clone();
+        let senders = self.cell.value[Section::Senders].clone();
         for (number, bytes) in list_log_entries(&senders, &SLOT_PREFIX) {
             self.get_sender_log().replace_slot(number as u16, Slot::decode(bytes));
         }
@@ -192,8 +192,8 @@ impl Transaction<'_> {
         body: &[u8],
     ) -> bool {
         let (sender, now_s, version) =
-            (Sender::from_message_id(id), self.get_time_s(), self.new_version);
-        let min_rate = u64::from(self.node.hot_rate) / HOT_RATE_DIVISOR;
+            (Sender::from_message_id(id), self.get_time_s(), self.cell.new_version);
+        let min_rate = u64::from(self.cell.node.hot_rate) / HOT_RATE_DIVISOR;
         let Some(cached) = self.load_sender_entry(sender) else { return false };
         let (entry, slot_number) = (&cached.entry, cached.slot);
         if entry.last_version >= version
@@ -233,7 +233,7 @@ impl Transaction<'_> {
         let cached = self.senders.entries.get_mut(&sender).expect("it was loaded above");
         cached.entry.add_sequence(id.sequence, id.retry_window, version, now_s);
         cached.first_unstored_version.get_or_insert(version);
-        (cached.slot, self.is_changed) = (Some(slot_number), true);
+        (cached.slot, self.cell.is_changed) = (Some(slot_number), true);
         true
     }
 
@@ -265,7 +265,7 @@ impl Transaction<'_> {
     /// Returns the number of stored records of each slot.
     pub(super) fn count_slot_records(&self) -> Vec<usize> {
         let mut counts = vec![0; self.senders.log.as_ref().map_or(0, |log| log.slots.len())];
-        let segments = list_log_entries(&self.value[Section::Senders], &SEGMENT_PREFIX);
+        let segments = list_log_entries(&self.cell.value[Section::Senders], &SEGMENT_PREFIX);
         for record in segments.flat_map(|(_, bytes)| Segment::new(bytes)) {
             counts.get_mut(usize::from(record.slot)).into_iter().for_each(|count| *count += 1);
         }
@@ -305,7 +305,7 @@ impl Transaction<'_> {
             let segment = Segment::new(match is_open {
                 true => &log.writer.bytes,
                 false => {
-                    self.value[Section::Senders].get(&build_log_key(SEGMENT_PREFIX, number))?
+                    self.cell.value[Section::Senders].get(&build_log_key(SEGMENT_PREFIX, number))?
                 }
             });
             let (index, record) = segment.clone().enumerate().find(|(_, record)| {
@@ -317,16 +317,16 @@ impl Transaction<'_> {
     }
 
     pub(super) fn expire_old_segments(&mut self) {
-        let min_version_count = RECENT_PERIOD_S * u64::from(self.node.hot_rate);
+        let min_version_count = RECENT_PERIOD_S * u64::from(self.cell.node.hot_rate);
         for expired_count in 0.. {
             let Some(log) = &self.senders.log else { return };
             let key = build_log_key(SEGMENT_PREFIX, log.segment_numbers.start);
             let mut oldest =
-                Segment::new(self.value[Section::Senders].get(&key).unwrap_or_default());
+                Segment::new(self.cell.value[Section::Senders].get(&key).unwrap_or_default());
             let age_s = self.get_time_s().saturating_sub(oldest.time_s);
             let version = oldest.next().map_or(0, |record| record.version);
             let is_old = age_s > RECENT_PERIOD_S
-                && (self.version().saturating_sub(version) >= min_version_count
+                && (self.cell.version().saturating_sub(version) >= min_version_count
                     || age_s > MAX_OUTAGE_S);
             let has_capacity = expired_count < MAX_EXPIRED_SEGMENT_COUNT
                 && self.senders.batch_senders.len() < MAX_CHANGED_ENTRY_COUNT;
@@ -351,7 +351,7 @@ impl Transaction<'_> {
     fn expire_oldest_segment(&mut self) {
         if let Some(number) = self.get_sender_log().segment_numbers.next() {
             let key = build_log_key(SEGMENT_PREFIX, number);
-            let bytes = self.value[Section::Senders].get(&key).unwrap_or_default().to_vec();
+            let bytes = self.cell.value[Section::Senders].get(&key).unwrap_or_default().to_vec();
             self.store_block(&key, None);
             self.get_sender_log().byte_count -= bytes.len();
             let segment = Segment::new(&bytes);

@@ -36,21 +36,21 @@ impl Transaction<'_> {
         let mut highest_sequence = None;
         for &sender in senders {
             let key = get_sender_key(&MessageId::new(sender, 0));
-            let entry = self.value[Section::Senders].get(&key).map(SenderEntry::decode_stored);
+            let entry = self.cell.value[Section::Senders].get(&key).map(SenderEntry::decode_stored);
             if let Some(mut entry) = entry
                 && EvictionClass::from_entry(&key, &entry).is_none()
             {
                 highest_sequence = highest_sequence.max(Some(entry.get_highest_sequence()));
                 self.remove_sender(&key, &mut entry);
-                let count = u64::from(read_reset_count(self.value, sender)) + 1;
-                self.put_encoded(Section::Metadata, &build_reset_key(sender), &count);
+                let count = u64::from(read_reset_count(self.cell.value, sender)) + 1;
+                self.cell.put_encoded(Section::Metadata, &build_reset_key(sender), &count);
             }
         }
         highest_sequence.ok_or_else(|| {
             ErrorCode::NotFound.with_message(format!(
                 "cell {} stores no sequence of this sender; `cellswarm route drops` shows the \
                  topics of refused publishes",
-                self.name
+                self.cell.name
             ))
         })
     }

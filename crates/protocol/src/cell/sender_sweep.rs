@@ -36,8 +36,8 @@ impl Transaction<'_> {
     /// Iterates over the entries that follow a random key, without those that the log has outdated.
     /// The keys are hashes, so no position is stored.
     fn sample_entries(&self, key_count: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let start_key = xxh3_64(&self.version().to_le_bytes()).to_le_bytes();
-        let entries = self.value[Section::Senders].iter_from(Bound::Included(&start_key));
+        let start_key = xxh3_64(&self.cell.version().to_le_bytes()).to_le_bytes();
+        let entries = self.cell.value[Section::Senders].iter_from(Bound::Included(&start_key));
         entries.take(key_count).filter(|(key, _)| !is_block_key(key) && !self.has_slot(key))
     }
 
@@ -54,14 +54,15 @@ impl Transaction<'_> {
             .filter(|(key, entry)| {
                 EvictionClass::from_entry(key, entry) == Some(class)
                     && self.get_time_s().saturating_sub(entry.activity.time_s) >= timeout_s
-                    && self.version().saturating_sub(entry.last_version) > MIN_IDLE_VERSION_COUNT
+                    && self.cell.version().saturating_sub(entry.last_version)
+                        > MIN_IDLE_VERSION_COUNT
             })
             .collect();
         for (key, mut entry) in idle_entries {
             let horizon =
-                class.get_horizon_after(&entry).max(self.get_metadata(class.horizon_key()));
+                class.get_horizon_after(&entry).max(self.cell.get_metadata(class.horizon_key()));
             if !is_mutation_active("sweep_without_horizon") {
-                self.set_metadata(class.horizon_key(), horizon);
+                self.cell.set_metadata(class.horizon_key(), horizon);
             }
             self.adjust_count(class.count_key(), -1);
             self.remove_sender(&key, &mut entry);
@@ -75,7 +76,7 @@ impl Transaction<'_> {
         if !self.has_large_sender_section() || self.count_all_senders() < MIN_SENDER_COUNT {
             return;
         }
-        let (now_s, version) = (self.get_time_s(), self.version());
+        let (now_s, version) = (self.get_time_s(), self.cell.version());
         let idle_entries: SmallVec<[_; 2]> = self
             .sample_entries(MAX_VISITED_KEY_COUNT)
             .filter(|(_, bytes)| SenderEntry::has_several_replies(bytes))
@@ -89,7 +90,7 @@ impl Transaction<'_> {
         for (key, mut entry) in idle_entries {
             self.drop_blocks(&key, &mut entry, |_, _| true);
             entry.shrink(&LATEST_REPLY_LIMITS, 0);
-            self.set(Section::Senders, &key, Some(entry.encode()));
+            self.cell.set(Section::Senders, &key, Some(entry.encode()));
         }
     }
 }

@@ -35,8 +35,8 @@ impl Transaction<'_> {
         writes: &[KeyState],
     ) -> Result<(), CellError> {
         let free_bytes = MAX_SYSTEM_STATE_BYTES - state.byte_count();
-        if self.name.type_name() != SESSION_TYPE
-            || state.byte_count() <= free_bytes.max(self.value[Section::State].byte_count())
+        if self.cell.name.type_name() != SESSION_TYPE
+            || state.byte_count() <= free_bytes.max(self.cell.value[Section::State].byte_count())
         {
             return Ok(());
         }
@@ -47,7 +47,7 @@ impl Transaction<'_> {
         };
         let held_bytes = (0..KEY_KIND_COUNT).map(count_bytes).sum();
         let is_new = |(key, value): &&KeyState| {
-            value.is_some() && self.value[Section::State].get(key).is_none()
+            value.is_some() && self.cell.value[Section::State].get(key).is_none()
         };
         let adds_only_exchanges = writes.iter().filter(is_new).all(|(key, _)| is_exchange_key(key));
         let factor = if adds_only_exchanges { EXCHANGE_SHARE_FACTOR } else { 1 };
@@ -57,7 +57,7 @@ impl Transaction<'_> {
         Err(ErrorCode::StateTooLarge.with_message(format!(
             "this token's MQTT sessions would hold {held_bytes} bytes of cell {}, above the \
              {free_bytes} that remain free; reuse client IDs, or use more tokens",
-            self.name
+            self.cell.name
         )))
     }
 }

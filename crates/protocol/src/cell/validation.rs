@@ -82,7 +82,7 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             key.len() > 16 && decode::<cellswarm_types::CommandDelivery>(entry).is_ok()
         }
         Section::Metadata if is_any_of(&[DeletedEvents]) => {
-            decode::<super::event_buffer::DeletedEvents>(entry).is_ok()
+            decode::<super::events::buffer::DeletedEvents>(entry).is_ok()
         }
         Section::Metadata if is_history_key(key) => is_valid_history_entry(key, entry),
         Section::Metadata if key.starts_with(&[PendingReply as u8]) => {
@@ -104,7 +104,9 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
                     && if section == Section::LatestEvents {
                         key == event.name.as_bytes()
                     } else {
-                        key.starts_with(&super::event_buffer::build_fencing_token_key(event.token))
+                        key.starts_with(&super::events::buffer::build_fencing_token_key(
+                            event.token,
+                        ))
                     }
             }),
     }

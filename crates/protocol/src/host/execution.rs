@@ -572,15 +572,18 @@ impl Host {
             },
         );
         let output = body(&mut transaction);
-        context.node.statistics.add_error_counts(header.name.type_name(), transaction.error_counts);
-        if transaction.time() > swarm_time {
-            context.environment.raise_swarm_time(transaction.time());
+        context
+            .node
+            .statistics
+            .add_error_counts(header.name.type_name(), transaction.cell.error_counts);
+        if transaction.cell.time() > swarm_time {
+            context.environment.raise_swarm_time(transaction.cell.time());
         }
-        self.event_gate.withhold_segments(transaction.take_segments());
+        self.event_gate.withhold_segments(transaction.cell.events().take_segments());
         let detected_cycles = std::mem::take(&mut transaction.detected_cycles);
         let finished_calls = std::mem::take(&mut transaction.finished_calls);
-        if transaction.version() > self.version || self.pending_work.is_none() {
-            self.version = transaction.version();
+        if transaction.cell.version() > self.version || self.pending_work.is_none() {
+            self.version = transaction.cell.version();
             context.node.latest_backup = context.node.latest_backup.max(get_backup_number(value));
             let work = PendingWork::from_value(value, self.pending_work.take());
             // A seal or `recover` stores an approximate status, which only a new version can correct.

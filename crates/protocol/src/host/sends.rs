@@ -96,7 +96,7 @@ impl Host {
                 if !is_mutation_active("receipt_omits_backup_number") {
                     transaction.take_snapshot(backup);
                 }
-                transaction.finish_send(key, &result)
+                transaction.cell.outbox().finish_send(key, &result)
             });
             if let Some(outbox) = &mut self.outbox
                 && (!is_removed || self.version == previous_version)

@@ -5,7 +5,7 @@ use cellswarm_types::{ClockInstant, Section, SwarmTime, Value};
 
 use super::encoding::{decode_stored_timer, encode_timer, list_timers};
 use super::{Timer, TimerKind};
-use crate::cell::{MetadataKey, Transaction};
+use crate::cell::{MetadataKey, TimerTable};
 
 /// A timer of disk format 1 or 2 starts at swarm time 0, so `swarm_time` of its delay has elapsed.
 fn convert_format_2_start(start: ClockInstant, swarm_time: SwarmTime) -> ClockInstant {
@@ -13,16 +13,16 @@ fn convert_format_2_start(start: ClockInstant, swarm_time: SwarmTime) -> ClockIn
     if is_format_2 { ClockInstant::from_elapsed_ms(swarm_time) } else { start }
 }
 
-impl Transaction<'_> {
+impl TimerTable<'_, '_> {
     /// Moves delays off obsolete timelines, and applies a new zone or a step back to cron timers.
     /// Returns true if a timer has a failed firing.
     pub(super) fn adapt_timers_to_clock(&mut self) -> bool {
-        let (clock, swarm_time) = (self.clock.clone(), self.time);
+        let (clock, swarm_time) = (self.cell.clock.clone(), self.cell.time);
         let era = clock.get_calendar_era();
-        let is_new_era = era > self.get_metadata(MetadataKey::CronEra);
-        let is_calendar_current = self.host_unix_ms.is_some();
+        let is_new_era = era > self.cell.get_metadata(MetadataKey::CronEra);
+        let is_calendar_current = self.cell.host_unix_ms.is_some();
         if is_new_era && is_calendar_current {
-            self.set_metadata(MetadataKey::CronEra, era);
+            self.cell.set_metadata(MetadataKey::CronEra, era);
         }
         let (mut has_failure, mut is_adapted) = (false, true);
         self.update_timers(|_, timer| {
@@ -49,7 +49,7 @@ impl Transaction<'_> {
             }
         });
         if has_cron_timer {
-            self.store_calendar_epoch();
+            self.cell.store_calendar_epoch();
         }
         has_failure
     }
@@ -57,8 +57,8 @@ impl Transaction<'_> {
     /// Keeps the delays and periods on one timeline, and in their order. An outage of unknown length sets
     /// that timeline back, and all of them must then lose the same progress as the latest.
     pub fn anchor_delays(&mut self) {
-        let (clock, now) = (self.clock.clone(), self.clock.get_instant());
-        let starts = list_timers(self.value).filter_map(|(_, timer)| match timer.kind {
+        let (clock, now) = (self.cell.clock.clone(), self.cell.clock.get_instant());
+        let starts = list_timers(self.cell.value).filter_map(|(_, timer)| match timer.kind {
             TimerKind::Delay(delay) | TimerKind::Period { delay, .. } => {
                 Some(delay.get_latest_start())
             }
@@ -83,7 +83,7 @@ impl Transaction<'_> {
     /// measurement must not shorten that period. The periods of a cell keep their relative phases, so
     /// all of them stop counting the outage together, and only if no longer one still has to count it.
     pub(super) fn exclude_outage_from_periods(&mut self, fired: &mut Timer) {
-        let clock = self.clock.clone();
+        let clock = self.cell.clock.clone();
         let get_affected_period_ms = |kind: &TimerKind| match *kind {
             TimerKind::Period { delay, period_ms } => {
                 clock.has_unknown_outage_since(delay.start).then_some(period_ms)
@@ -93,7 +93,7 @@ impl Transaction<'_> {
         let fired_period_ms = get_affected_period_ms(&fired.kind);
         if fired_period_ms.is_none()
             || !clock.timelines.is_complete
-            || list_timers(self.value)
+            || list_timers(self.cell.value)
                 .any(|(_, timer)| get_affected_period_ms(&timer.kind) > fired_period_ms)
         {
             return;
@@ -114,7 +114,7 @@ impl Transaction<'_> {
         for (name, entry) in value[Section::Timers].clone().iter() {
             let (mut timer, call) = decode_stored_timer(entry);
             timer.map_instants(|start| {
-                self.clock.detach_instant(convert_format_2_start(start, self.time))
+                self.cell.clock.detach_instant(convert_format_2_start(start, self.cell.time))
             });
             value[Section::Timers].set(name, Some(encode_timer(&timer, call)));
         }
@@ -122,7 +122,7 @@ impl Transaction<'_> {
 
     /// Continues each delay that [`Self::adapt_imported_timers`] has stopped.
     pub fn resume_timers(&mut self) {
-        let clock = self.clock.clone();
+        let clock = self.cell.clock.clone();
         self.update_timers(|_, timer| {
             timer.map_instants(|start| clock.rebase_instant(start).unwrap_or(start));
         });
@@ -130,8 +130,8 @@ impl Transaction<'_> {
 
     /// Stops each delay. `source_time` is a swarm time that the backup's swarm had reached.
     pub fn adapt_imported_timers(&mut self, source_time: SwarmTime) {
-        let clock = self.clock.clone();
-        self.set_metadata(MetadataKey::CronEra, clock.get_calendar_era());
+        let clock = self.cell.clock.clone();
+        self.cell.set_metadata(MetadataKey::CronEra, clock.get_calendar_era());
         self.update_timers(|_, timer| {
             timer.map_instants(|start| convert_format_2_start(start, source_time));
             timer.map_instants(|start| clock.detach_instant(start));

@@ -22,10 +22,10 @@ use super::footprint::{Footprint, LaterCall, LaterRun, can_reach_device};
 use super::order_check::{CheckStep, OrderCheck};
 use super::timer::{Delay, DueTime, FailedFiring, Timer, TimerKind};
 use super::{CALLBACK_PREFIX, list_timers};
-use crate::cell::Transaction;
-use crate::cell::callback_table::is_waiting_for_outbox;
+use crate::cell::events::migration::get_withheld_version;
+use crate::cell::outbox::callback_table::{has_callback_backlog, is_waiting_for_outbox};
 use crate::cell::outbox::is_refusal_argument;
-use crate::cell::value_migration::get_withheld_version;
+use crate::cell::{TimerTable, Transaction};
 
 const FIRST_RETRY_DELAY_MS: u64 = 1000;
 const MAX_RETRY_DELAY_MS: u64 = 60_000;
@@ -71,10 +71,12 @@ impl Transaction<'_> {
         &mut self,
         deployment: DeploymentNumber,
     ) -> Option<(Box<Firing>, Invocation)> {
-        let follows_failure = self.adapt_timers_to_clock();
-        let (order, name) = self.find_due_timer(deployment)?;
+        let follows_failure = self.cell.timers().adapt_timers_to_clock();
+        let timers = self.cell.timers();
+        let (order, name) = timers.find_due_timer(deployment)?;
         let name = name.to_owned();
-        let (timer, call) = decode_stored_timer(self.value[Section::Timers].get(name.as_bytes())?);
+        let (timer, call) =
+            decode_stored_timer(self.cell.value[Section::Timers].get(name.as_bytes())?);
         let (method, payload) = (call.method.to_owned(), Bytes::copy_from_slice(call.payload));
         let kind = match timer.kind {
             TimerKind::Callback(_) => MessageKind::Callback,
@@ -89,7 +91,7 @@ impl Transaction<'_> {
         let order_check =
             timer.retry_condition.has_later_runs().then(|| Box::new(OrderCheck::new(&invocation)));
         let is_backlog = timer.is_new_callback()
-            && self.has_callback_backlog()
+            && has_callback_backlog(self.cell.value)
             && !is_mutation_active("requests_interrupt_backlog");
         let firing = Firing {
             name,
@@ -118,7 +120,7 @@ impl Transaction<'_> {
         match check.handle_outcome(&firing.name, &firing.timer.retry_condition, outcome) {
             CheckStep::Run(invocation) => return Some((firing, *invocation)),
             CheckStep::Commit(outcome) => self.commit_firing(*firing, *outcome),
-            CheckStep::Park => self.park_failures(|name, _| name == firing.name),
+            CheckStep::Park => self.cell.timers().park_failures(|name, _| name == firing.name),
         }
         None
     }
@@ -139,18 +141,18 @@ impl Transaction<'_> {
         let first_attempt = match order {
             FiringOrder::Retry { first_attempt } => first_attempt,
             FiringOrder::FirstAttempt { .. } => {
-                timer.advance(&self.clock);
-                self.new_version
+                timer.advance(&self.cell.clock);
+                self.cell.new_version
             }
         };
         // This precedes the handler's own changes, which may set or cancel the same timer.
         if !timer.is_one_shot() {
-            self.store_timer(&name, &timer, call);
+            self.cell.timers().store_timer(&name, &timer, call);
             if matches!(order, FiringOrder::FirstAttempt { .. }) {
-                self.exclude_outage_from_periods(&mut timer);
+                self.cell.timers().exclude_outage_from_periods(&mut timer);
             }
         } else if !is_mutation_active("keep_fired_timer") {
-            self.set(Section::Timers, name.as_bytes(), None);
+            self.cell.set(Section::Timers, name.as_bytes(), None);
         }
         let deployment = outcome.deployment.max(min_deployment);
         let sets_itself = outcome.result.as_ref().is_ok_and(|effects| {
@@ -167,13 +169,14 @@ impl Transaction<'_> {
         let attempt_count = previous_attempt_count.saturating_add(1);
         let Err(error) = self.apply_outcome(outcome, kind, false) else {
             if kind == RunKind::Callback && has_error_callback && is_refusal_argument(&payload) {
-                self.postpone_new_callbacks(attempt_count, first_attempt, deployment);
+                self.cell.timers().postpone_new_callbacks(attempt_count, first_attempt, deployment);
             }
-            withheld_version.inspect(|&version| self.release_withheld_values(version));
+            withheld_version
+                .inspect(|&version| self.cell.events().release_withheld_values(version));
             let call = LaterCall { method, payload };
             let run = LaterRun { call, footprint, has_output };
             if follows_failure {
-                self.park_earlier_failures(&timer.kind, first_attempt, &run);
+                self.cell.timers().park_earlier_failures(&timer.kind, first_attempt, &run);
             }
             return;
         };
@@ -185,24 +188,26 @@ impl Transaction<'_> {
         let retry_delay_ms =
             if is_waiting { FIRST_RETRY_DELAY_MS } else { get_retry_delay_ms(attempt_count) };
         timer.failure = Some(Box::new(FailedFiring {
-            retry_delay: Some(Delay::new(&self.clock, retry_delay_ms)),
+            retry_delay: Some(Delay::new(&self.cell.clock, retry_delay_ms)),
             attempt_count,
             first_attempt,
             deployment,
             error: error.to_string().chars().take(MAX_ERROR_CHARACTERS).collect(),
         }));
         if !is_mutation_active("drop_failed_timer") {
-            self.store_timer(&name, &timer, call);
+            self.cell.timers().store_timer(&name, &timer, call);
         }
-        self.record_error(ErrorSource::Timer, &method, Some(&name), &error);
+        self.cell.record_error(ErrorSource::Timer, &method, Some(&name), &error);
         if matches!(order, FiringOrder::FirstAttempt { .. }) {
             let CellError { code, message, .. } = error;
             let details =
                 json!({"timer": name, "method": method, "error": code, "message": message});
-            self.report_failure("timer_failed", &details);
+            self.cell.events().report_failure("timer_failed", &details);
         }
     }
+}
 
+impl TimerTable<'_, '_> {
     /// Gives the callbacks that this version has scheduled the backoff of a failed one. An `onError`
     /// that repeats its refused send would otherwise run again at once, without end.
     fn postpone_new_callbacks(
@@ -211,12 +216,12 @@ impl Transaction<'_> {
         first_attempt: Version,
         deployment: DeploymentNumber,
     ) {
-        let retry_delay = Some(Delay::new(&self.clock, get_retry_delay_ms(attempt_count)));
+        let retry_delay = Some(Delay::new(&self.cell.clock, get_retry_delay_ms(attempt_count)));
         let error = ErrorCode::OutboxFull
             .with_message("the send of an onError was refused too")
             .to_string();
         let failure = FailedFiring { retry_delay, attempt_count, first_attempt, deployment, error };
-        let version = self.new_version;
+        let version = self.cell.new_version;
         self.update_timers(|_, timer| {
             if timer.is_new_callback() && timer.version == version {
                 timer.failure = Some(Box::new(failure.clone()));
@@ -227,7 +232,7 @@ impl Transaction<'_> {
     fn find_due_timer(&self, deployment: DeploymentNumber) -> Option<(FiringOrder, &str)> {
         // Callbacks run in commit order, which the bounds of different timelines could reverse.
         let (callbacks, mut timers): (Vec<_>, Vec<_>) =
-            list_timers(self.value).partition(|(_, timer)| timer.is_new_callback());
+            list_timers(self.cell.value).partition(|(_, timer)| timer.is_new_callback());
         timers.extend(callbacks.into_iter().min_by_key(|(_, timer)| timer.version));
         let add_order =
             |(name, timer)| Some((self.get_firing_order(&timer, deployment)?, name, timer));
@@ -235,7 +240,7 @@ impl Transaction<'_> {
         if let Some(&(order, name, _)) =
             due_timers.last().filter(|(.., last)| last.is_new_callback())
             && due_timers.len() > 1
-            && self.has_callback_backlog()
+            && has_callback_backlog(self.cell.value)
         {
             return Some((order, name));
         }
@@ -245,7 +250,7 @@ impl Transaction<'_> {
         let get_wait_ms = |(order, _, timer): &(FiringOrder, _, Timer)| match order {
             FiringOrder::FirstAttempt { lateness_ms, .. } => Some(lateness_ms.0),
             FiringOrder::Retry { .. } => {
-                timer.failure.as_ref()?.retry_delay?.get_overdue_ms(&self.clock)
+                timer.failure.as_ref()?.retry_delay?.get_overdue_ms(&self.cell.clock)
             }
         };
         let has_one_shot_timer = due_timers.iter().any(|(order, _, timer)| {
@@ -261,8 +266,9 @@ impl Transaction<'_> {
             let failure =
                 timer.failure.as_ref().filter(|_| matches!(order, FiringOrder::Retry { .. }));
             failure.is_none_or(|failure| {
-                let get_elapsed_ms =
-                    |delay: Delay| Some(delay.get_overdue_ms(&self.clock)? + delay.duration_ms);
+                let get_elapsed_ms = |delay: Delay| {
+                    Some(delay.get_overdue_ms(&self.cell.clock)? + delay.duration_ms)
+                };
                 deployment > failure.deployment
                     || failure.retry_delay.and_then(get_elapsed_ms) >= Some(max_wait_ms)
             })
@@ -284,9 +290,10 @@ impl Transaction<'_> {
             (_, Some(DueTime::After(delay))) => delay,
             _ => return None,
         };
-        let elapsed_ms = delay.get_overdue_ms(&self.clock)? + delay.duration_ms;
+        let elapsed_ms = delay.get_overdue_ms(&self.cell.clock)? + delay.duration_ms;
         let is_overtaken = |(.., timer): &&DueTimer| {
-            let overdue_ms = timer.get_due_time().and_then(|time| time.get_overdue_ms(&self.clock));
+            let overdue_ms =
+                timer.get_due_time().and_then(|time| time.get_overdue_ms(&self.cell.clock));
             !timer.is_one_shot() && overdue_ms > Some(elapsed_ms)
         };
         let (calendar_timers, delay_timers): (Vec<_>, Vec<_>) = due_timers
@@ -302,14 +309,14 @@ impl Transaction<'_> {
 
     /// Returns `None` unless `timer` is due.
     fn get_firing_order(&self, timer: &Timer, deployment: DeploymentNumber) -> Option<FiringOrder> {
-        if let Some((lateness_ms, local_time)) = timer.get_lateness(&self.clock) {
+        if let Some((lateness_ms, local_time)) = timer.get_lateness(&self.cell.clock) {
             let (lateness_ms, version) = (Reverse(lateness_ms), timer.version);
             return Some(FiringOrder::FirstAttempt { lateness_ms, local_time, version });
         }
         let failure = timer.failure.as_ref()?;
         let has_new_code =
             deployment > failure.deployment && !is_mutation_active("retry_ignores_deployment");
-        let is_due = failure.retry_delay?.get_remaining_ms(&self.clock) == 0 || has_new_code;
+        let is_due = failure.retry_delay?.get_remaining_ms(&self.cell.clock) == 0 || has_new_code;
         is_due.then_some(FiringOrder::Retry { first_attempt: failure.first_attempt })
     }
 
@@ -343,7 +350,7 @@ impl Transaction<'_> {
     pub fn park_overtaken_failures(&mut self, effects: &Effects) {
         let is_overtaken = |timer: &Timer| timer.retry_condition.has_later_runs();
         if can_reach_device(effects)
-            && self.value[Section::Timers].iter().any(|(name, entry)| {
+            && self.cell.value[Section::Timers].iter().any(|(name, entry)| {
                 !name.starts_with(CALLBACK_PREFIX) && is_overtaken(&decode_stored_timer(entry).0)
             })
         {
@@ -364,7 +371,7 @@ impl Transaction<'_> {
             }
         });
         for name in parked_names {
-            self.report_failure("timer_parked", &json!({"timer": name}));
+            self.cell.events().report_failure("timer_parked", &json!({"timer": name}));
         }
     }
 }

@@ -27,14 +27,19 @@ pub(crate) use footprint::RetryCondition;
 pub(crate) use queue::TimerQueue;
 pub(crate) use timer::{Delay, Timer, TimerKind};
 
-use super::Transaction;
+use super::CellEditor;
 
 const MAX_TIMERS: usize = 256;
 const MAX_TIMER_BYTES: usize = 128 << 10;
 /// Starts the name of a callback. A handler cannot use it, and the limits do not count such timers.
 const CALLBACK_PREFIX: &[u8] = b"$";
 
-impl Transaction<'_> {
+/// The timers of a cell, and the callbacks of its sends.
+pub(crate) struct TimerTable<'t, 'a> {
+    pub(super) cell: &'t mut CellEditor<'a>,
+}
+
+impl TimerTable<'_, '_> {
     pub(super) fn check_timer_changes(
         &self,
         changes: &[(String, Option<TimerSetting>)],
@@ -42,7 +47,7 @@ impl Transaction<'_> {
         if changes.iter().all(|(_, setting)| setting.is_none()) {
             return Ok(());
         }
-        let stored = self.value[Section::Timers]
+        let stored = self.cell.value[Section::Timers]
             .iter()
             .filter(|(name, _)| !name.starts_with(CALLBACK_PREFIX));
         let mut sizes: BTreeMap<_, _> = stored
@@ -65,7 +70,7 @@ impl Transaction<'_> {
             return Err(ErrorCode::StateTooLarge.with_message(format!(
                 "cell {} would have {count} timers of {byte_count} bytes, above the limit of \
                  {MAX_TIMERS} timers or {MAX_TIMER_BYTES} bytes; nothing was changed",
-                self.name
+                self.cell.name
             )));
         }
         Ok(())
@@ -96,17 +101,17 @@ impl Transaction<'_> {
         condition: Option<&RetryCondition>,
         was_cancelled: bool,
     ) {
-        self.migrate_values_of_timer(name);
+        self.cell.events().migrate_values_of_timer(name);
         let Some(TimerSetting { method, payload, schedule, retries_always }) = setting else {
-            return self.set(Section::Timers, name.as_bytes(), None);
+            return self.cell.set(Section::Timers, name.as_bytes(), None);
         };
-        let mut kind = TimerKind::new(schedule, &self.clock);
+        let mut kind = TimerKind::new(schedule, &self.cell.clock);
         if let TimerKind::Cron(schedule) = &mut kind
             && let Some((Timer { kind: TimerKind::Cron(previous), .. }, previous_call)) =
-                self.value[Section::Timers].get(name.as_bytes()).map(decode_stored_timer)
+                self.cell.value[Section::Timers].get(name.as_bytes()).map(decode_stored_timer)
         {
             let keeps_due_firing = !was_cancelled && previous_call.method == method;
-            schedule.inherit_progress(*previous, &self.clock.calendar, keeps_due_firing);
+            schedule.inherit_progress(*previous, &self.cell.clock.calendar, keeps_due_firing);
         }
         let mut timer = self.create_timer(kind, retries_always);
         if let Some(condition) = condition.filter(|_| timer.is_one_shot() && !retries_always) {
@@ -118,7 +123,7 @@ impl Transaction<'_> {
     /// Makes `method` run once, as soon as it succeeds. `name` must start with `$`.
     pub fn schedule_callback(&mut self, name: &str, method: String, payload: Bytes) {
         debug_assert!(name.as_bytes().starts_with(CALLBACK_PREFIX));
-        let kind = TimerKind::Callback(Delay::new(&self.clock, 0));
+        let kind = TimerKind::Callback(Delay::new(&self.cell.clock, 0));
         let timer = self.create_timer(kind, true);
         self.store_timer(name, &timer, TimerCall { method: &method, payload: &payload });
     }
@@ -128,10 +133,10 @@ impl Transaction<'_> {
         if self.get_timer(name)?.failure.is_none() {
             return Err(ErrorCode::Conflict.with_message(format!(
                 "timer \"{name}\" of cell {} has no failed firing to retry",
-                self.name
+                self.cell.name
             )));
         }
-        let retry_delay = Some(Delay::new(&self.clock, 0));
+        let retry_delay = Some(Delay::new(&self.cell.clock, 0));
         self.update_timers(|other_name, timer| {
             if let Some(failure) = timer.failure.as_mut().filter(|_| other_name == name) {
                 failure.retry_delay = retry_delay;
@@ -149,9 +154,9 @@ impl Transaction<'_> {
 
     /// Keeps the callbacks that have had no attempt, like those of the sends that are still pending.
     pub(super) fn clear_timers(&mut self) {
-        for (name, entry) in self.value[Section::Timers].clone().iter() {
+        for (name, entry) in self.cell.value[Section::Timers].clone().iter() {
             if !decode_stored_timer(entry).0.is_new_callback() {
-                self.set(Section::Timers, name, None);
+                self.cell.set(Section::Timers, name, None);
             }
         }
     }
@@ -165,7 +170,7 @@ impl Transaction<'_> {
                 method: call.method.to_owned(),
                 due_in_ms: timer
                     .list_due_times()
-                    .map(|time| time.get_remaining_ms(&self.clock))
+                    .map(|time| time.get_remaining_ms(&self.cell.clock))
                     .min(),
                 attempt_count: failure.map_or(0, |failure| failure.attempt_count),
                 is_parked: failure.is_some_and(|failure| failure.retry_delay.is_none()),
@@ -173,28 +178,31 @@ impl Transaction<'_> {
                 schedule: timer.kind.into_schedule(),
             }
         };
-        self.value[Section::Timers].iter().map(describe_timer).collect()
+        self.cell.value[Section::Timers].iter().map(describe_timer).collect()
     }
 
     pub(super) fn get_timer(&self, name: &str) -> Result<Timer, CellError> {
-        let entry = self.value[Section::Timers].get(name.as_bytes()).ok_or_else(|| {
+        let entry = self.cell.value[Section::Timers].get(name.as_bytes()).ok_or_else(|| {
             ErrorCode::NotFound
-                .with_message(format!("cell {} has no timer \"{name:.80}\"", self.name))
+                .with_message(format!("cell {} has no timer \"{name:.80}\"", self.cell.name))
         })?;
         Ok(decode_stored_timer(entry).0)
     }
 
     fn create_timer(&self, kind: TimerKind, retries_always: bool) -> Timer {
-        Timer { cause: self.cause.clone(), ..Timer::new(kind, self.new_version, retries_always) }
+        Timer {
+            cause: self.cell.cause.clone(),
+            ..Timer::new(kind, self.cell.new_version, retries_always)
+        }
     }
 
     fn store_timer(&mut self, name: &str, timer: &Timer, call: TimerCall) {
-        self.set(Section::Timers, name.as_bytes(), Some(encode_timer(timer, call)));
+        self.cell.set(Section::Timers, name.as_bytes(), Some(encode_timer(timer, call)));
     }
 
     /// Passes each timer and its name to `update`, and stores those that it changes.
     fn update_timers(&mut self, mut update: impl FnMut(&str, &mut Timer)) {
-        for (name, entry) in self.value[Section::Timers].clone().iter() {
+        for (name, entry) in self.cell.value[Section::Timers].clone().iter() {
             let (name, (original, call)) =
                 (String::from_utf8_lossy(name), decode_stored_timer(entry));
             let mut timer = original.clone();

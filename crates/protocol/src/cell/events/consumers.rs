@@ -15,9 +15,9 @@ use cellswarm_types::{
     SwarmTime, Value, get_generation_start,
 };
 
-use super::event_buffer::{EVENTS, build_fencing_token_key};
-use super::events::decode_event;
-use super::{MetadataKey, Transaction, decode_entry};
+use super::buffer::{EVENTS, build_fencing_token_key};
+use super::decode_event;
+use crate::cell::{EventStore, MetadataKey, decode_entry};
 
 const MAX_CONSUMER_COUNT: usize = 4096;
 /// An eviction decodes all consumers, so it makes room for many.
@@ -42,17 +42,21 @@ fn create_unnamed_record(token: FencingToken, time: SwarmTime) -> Event {
 }
 
 /// Records in `value` that commands up to `token` and `time` may be lost.
-pub(super) fn record_lost_commands(value: &mut Value, token: FencingToken, time: SwarmTime) {
+pub(in crate::cell) fn record_lost_commands(
+    value: &mut Value,
+    token: FencingToken,
+    time: SwarmTime,
+) {
     let record = encode(&create_unnamed_record(token, time));
     value[Section::Metadata].set(&DROPPED_PREFIX, Some(record.into()));
 }
 
-pub(super) fn is_consumer_key(section: Section, key: &[u8]) -> bool {
+pub(in crate::cell) fn is_consumer_key(section: Section, key: &[u8]) -> bool {
     section == Section::Metadata && key.starts_with(&CONSUMER_PREFIX)
 }
 
-impl Transaction<'_> {
-    pub(super) fn access_consumer(
+impl EventStore<'_, '_> {
+    pub(in crate::cell) fn access_consumer(
         &mut self,
         request: &ConsumerRequest,
     ) -> Result<ConsumerReply, CellError> {
@@ -65,7 +69,7 @@ impl Transaction<'_> {
             let horizon = consumer.as_ref().map(|consumer| consumer.horizon);
             // A recovery may have discarded later updates.
             reply.horizon = horizon
-                .unwrap_or_else(|| self.get_metadata(MetadataKey::ConsumerHorizon))
+                .unwrap_or_else(|| self.cell.get_metadata(MetadataKey::ConsumerHorizon))
                 .max(self.get_generation_fencing_token());
             let is_update = matches!(request.change, ConsumerChange::Update { .. });
             (reply.legacy_log, reply.consumer) =
@@ -73,7 +77,8 @@ impl Transaction<'_> {
         }
         let cursor = reply.consumer.as_ref().map(|consumer| consumer.cursor).unwrap_or_default();
         if let Some(through) = request.commands_through.filter(|&through| through > cursor) {
-            let events = self.value[EVENTS.section].iter().map(|(_, entry)| decode_event(entry));
+            let events =
+                self.cell.value[EVENTS.section].iter().map(|(_, entry)| decode_event(entry));
             let commands = events.take_while(|event| event.token <= through).filter(|event| {
                 !event.is_retained && event.token > cursor && self.is_command_deliverable(event)
             });
@@ -88,7 +93,7 @@ impl Transaction<'_> {
             let values = current.map(|Event { name, token, .. }| EndedValue { name, token });
             let values = values.chain(self.list_ended_values());
             reply.last_values = values.filter(|value| value.token > after.max(cursor)).collect();
-            reply.cancellation_horizon = self.get_metadata(MetadataKey::CancellationHorizon);
+            reply.cancellation_horizon = self.cell.get_metadata(MetadataKey::CancellationHorizon);
         }
         Ok(reply)
     }
@@ -105,18 +110,18 @@ impl Transaction<'_> {
             return Err(ErrorCode::TooLarge.with_message(format!(
                 "the state of a consumer of cell {} is {} bytes, above the limit of \
                  {MAX_CONSUMER_STATE_BYTES}; nothing was changed",
-                self.name,
+                self.cell.name,
                 state.len()
             )));
         }
         let entry_key = build_consumer_key(key);
         let stored: Option<Consumer> =
-            self.value[Section::Metadata].get(&entry_key).map(decode_entry);
+            self.cell.value[Section::Metadata].get(&entry_key).map(decode_entry);
         let initial = Consumer {
             owner: request.owner,
-            horizon: self.get_metadata(MetadataKey::ConsumerHorizon),
-            update_time: self.time,
-            update_version: self.new_version,
+            horizon: self.cell.get_metadata(MetadataKey::ConsumerHorizon),
+            update_time: self.cell.time,
+            update_version: self.cell.new_version,
             ..Consumer::default()
         };
         let Some(changed) = request.change.apply(stored.as_ref(), initial) else {
@@ -126,13 +131,13 @@ impl Transaction<'_> {
             self.reserve_consumer_capacity();
         }
         self.truncate_delivery_log(key, changed.cursor);
-        self.put_encoded(Section::Metadata, &entry_key, &changed);
+        self.cell.put_encoded(Section::Metadata, &entry_key, &changed);
         Ok(Some(changed))
     }
 
     /// Evicts the consumers that have been idle longest, so that abandoned ones lock no other out.
     fn reserve_consumer_capacity(&mut self) {
-        let scan_consumers = || self.value[Section::Metadata].scan_prefix(&CONSUMER_PREFIX);
+        let scan_consumers = || self.cell.value[Section::Metadata].scan_prefix(&CONSUMER_PREFIX);
         if scan_consumers().count() < MAX_CONSUMER_COUNT {
             return;
         }
@@ -142,49 +147,51 @@ impl Transaction<'_> {
             }));
         consumers.sort_unstable();
         for (_, key) in &consumers[..EVICTION_COUNT] {
-            self.set(Section::Metadata, key, None);
+            self.cell.set(Section::Metadata, key, None);
         }
         let horizon = FencingToken::at_end_of(consumers[EVICTION_COUNT - 1].0);
-        self.set_metadata(MetadataKey::ConsumerHorizon, horizon);
+        self.cell.set_metadata(MetadataKey::ConsumerHorizon, horizon);
     }
 
     /// False for a command that is too old, or that another swarm has emitted before a restore.
     fn is_command_deliverable(&self, command: &Event) -> bool {
-        let import_generation = self.get_metadata(MetadataKey::ImportGeneration);
+        let import_generation = self.cell.get_metadata(MetadataKey::ImportGeneration);
         command.token.version > get_generation_start(import_generation)
-            && self.time.saturating_sub(command.swarm_time) < COMMAND_RETENTION_MS
+            && self.cell.time.saturating_sub(command.swarm_time) < COMMAND_RETENTION_MS
     }
 
     /// Disk format 5 recorded only the last dropped event, which may have been a command.
     fn get_unnamed_record(&self) -> Event {
-        self.value[Section::Metadata].get(&DROPPED_PREFIX).map(decode_entry).unwrap_or_else(|| {
-            let token = self.get_metadata(EVENTS.last_dropped_key);
-            create_unnamed_record(token, self.get_metadata(EVENTS.drop_time_key))
-        })
+        self.cell.value[Section::Metadata].get(&DROPPED_PREFIX).map(decode_entry).unwrap_or_else(
+            || {
+                let token = self.cell.get_metadata(EVENTS.last_dropped_key);
+                create_unnamed_record(token, self.cell.get_metadata(EVENTS.drop_time_key))
+            },
+        )
     }
 
     /// Must precede the update of the last dropped token of the events.
     pub(super) fn record_dropped_event(&mut self, event: &Event) {
-        if self.value[Section::Metadata].get(&DROPPED_PREFIX).is_none() {
-            self.put_encoded(Section::Metadata, &DROPPED_PREFIX, &self.get_unnamed_record());
+        if self.cell.value[Section::Metadata].get(&DROPPED_PREFIX).is_none() {
+            self.cell.put_encoded(Section::Metadata, &DROPPED_PREFIX, &self.get_unnamed_record());
         }
         if event.is_retained {
             return;
         }
-        let metadata = &self.value[Section::Metadata];
+        let metadata = &self.cell.value[Section::Metadata];
         let key = [&DROPPED_PREFIX, event.name.as_bytes()].concat();
         if metadata.get(&key).is_some()
             || metadata.scan_prefix(&DROPPED_PREFIX).count() <= MAX_DROPPED_NAME_COUNT
         {
-            self.put_encoded(Section::Metadata, &key, &remove_payload(event.clone()));
+            self.cell.put_encoded(Section::Metadata, &key, &remove_payload(event.clone()));
         } else if event.token > self.get_unnamed_record().token {
             let record = create_unnamed_record(event.token, event.swarm_time);
-            self.put_encoded(Section::Metadata, &DROPPED_PREFIX, &record);
+            self.cell.put_encoded(Section::Metadata, &DROPPED_PREFIX, &record);
         }
     }
 
     fn list_dropped_commands(&self) -> Vec<Event> {
-        let entries = self.value[Section::Metadata].scan_prefix(&DROPPED_PREFIX);
+        let entries = self.cell.value[Section::Metadata].scan_prefix(&DROPPED_PREFIX);
         let named = entries.filter(|(key, _)| **key != DROPPED_PREFIX);
         let records =
             named.map(|(_, entry)| decode_entry(entry)).chain([self.get_unnamed_record()]);
@@ -197,7 +204,7 @@ impl Transaction<'_> {
         let dropped = self.list_dropped_commands().into_iter();
         let mut commands =
             BTreeMap::from_iter(dropped.map(|event| ((event.name.clone(), false), event)));
-        for (key, entry) in self.value[EVENTS.section].iter() {
+        for (key, entry) in self.cell.value[EVENTS.section].iter() {
             // Only the key of a command names a share, except in the earliest formats.
             if key.len() > token_key_length || Event::is_legacy_entry(entry) {
                 let event = decode_event(entry);

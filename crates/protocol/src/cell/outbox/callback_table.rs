@@ -10,14 +10,14 @@
 //! stay outside the table, and keep the limits of those releases.
 
 use cellswarm_types::mutation::is_mutation_active;
-use cellswarm_types::{CellId, CellName, ErrorCode, Section};
+use cellswarm_types::{CellId, CellName, ErrorCode, Section, Value};
 use serde_json::json;
 
-use super::outbox::{
+use super::{
     CALLBACK_PREFIX, OutboxKey, format_callback_name, format_callback_prefix, is_refusal_argument,
 };
-use super::timers::{Timer, decode_stored_timer};
-use super::{MetadataKey, Transaction, decode_entry};
+use crate::cell::timers::{Timer, decode_stored_timer};
+use crate::cell::{MetadataKey, Outbox, decode_entry};
 
 const FIRST_SEQUENCE_KEY: [u8; 1] = [MetadataKey::FirstTableCallback as u8];
 const MAX_TABLE_BYTES: usize = 1 << 20;
@@ -56,7 +56,7 @@ fn sum_callback_bytes<'a>(callbacks: impl Iterator<Item = &'a StoredCallback<'a>
 
 /// True if a callback with `argument`, whose run has failed with `error`, only waits for a destination
 /// that completes sends. The `onError` of a refused send may repeat it without end, so it never does.
-pub(super) fn is_waiting_for_outbox(error: &str, argument: &[u8]) -> bool {
+pub(in crate::cell) fn is_waiting_for_outbox(error: &str, argument: &[u8]) -> bool {
     error.starts_with(ErrorCode::OutboxFull.as_str()) && !is_refusal_argument(argument)
 }
 
@@ -71,10 +71,37 @@ impl StoredCallback<'_> {
     }
 }
 
-impl Transaction<'_> {
+fn get_first_table_sequence(value: &Value) -> u64 {
+    value[Section::Metadata].get(&FIRST_SEQUENCE_KEY).map_or(u64::MAX, decode_entry)
+}
+
+/// Returns the callbacks in the order of their sends, or none if they cannot reach `byte_count`.
+fn list_callbacks_above(value: &Value, byte_count: usize) -> Vec<StoredCallback<'_>> {
+    let timers = &value[Section::Timers];
+    if timers.byte_count() + timers.len() * MIN_CALLBACK_BYTES < byte_count {
+        return Vec::new();
+    }
+    let first_name = format_callback_name(get_first_table_sequence(value));
+    let decode_callback = |(name, entry)| {
+        let (timer, call) = decode_stored_timer(entry);
+        let is_legacy = name < first_name.as_bytes();
+        StoredCallback { name, timer, method: call.method, argument: call.payload, is_legacy }
+    };
+    timers.scan_prefix(CALLBACK_PREFIX.as_bytes()).map(decode_callback).collect()
+}
+
+/// True if another timer or a request must not run yet, because the callbacks of its refused sends could
+/// displace those that have not run.
+pub(in crate::cell) fn has_callback_backlog(value: &Value) -> bool {
+    let callbacks = list_callbacks_above(value, MAX_BACKLOG_BYTES);
+    let new_callbacks = callbacks.iter().filter(|callback| callback.timer.is_new_callback());
+    sum_callback_bytes(new_callbacks) >= MAX_BACKLOG_BYTES
+}
+
+impl Outbox<'_, '_> {
     /// False if the outcome of the send `sequence` to `destination` must wait for earlier callbacks.
     pub(super) fn has_callback_capacity(&self, sequence: u64, destination: &CellName) -> bool {
-        let callbacks = self.list_callbacks_above(MAX_PENDING_BYTES);
+        let callbacks = list_callbacks_above(self.cell.value, MAX_PENDING_BYTES);
         if sum_callback_bytes(callbacks.iter()) < MAX_PENDING_BYTES {
             return true;
         }
@@ -83,7 +110,7 @@ impl Transaction<'_> {
             |callback: &StoredCallback| callback.argument.starts_with(prefix.as_bytes());
         let (failed, pending): (Vec<_>, Vec<_>) =
             callbacks.into_iter().partition(StoredCallback::has_failed);
-        if sequence < self.get_first_table_sequence() {
+        if sequence < get_first_table_sequence(self.cell.value) {
             let legacy = failed.iter().filter(|callback| callback.is_legacy);
             let max_bytes = match legacy.clone().any(has_destination) {
                 true => MAX_LEGACY_DESTINATION_BYTES,
@@ -104,27 +131,15 @@ impl Transaction<'_> {
         !is_held_back && sum_callback_bytes(new_callbacks) < MAX_PENDING_BYTES
     }
 
-    /// True if another timer or a request must not run yet, because the callbacks of its refused sends could
-    /// displace those that have not run.
-    pub(super) fn has_callback_backlog(&self) -> bool {
-        let callbacks = self.list_callbacks_above(MAX_BACKLOG_BYTES);
-        let new_callbacks = callbacks.iter().filter(|callback| callback.timer.is_new_callback());
-        sum_callback_bytes(new_callbacks) >= MAX_BACKLOG_BYTES
-    }
-
     /// Records that the callbacks of the send `sequence`, and of all later ones, belong to the table.
     pub(super) fn start_callback_table(&mut self, sequence: u64) {
-        if sequence < self.get_first_table_sequence() {
-            self.put_encoded(Section::Metadata, &FIRST_SEQUENCE_KEY, &sequence);
+        if sequence < get_first_table_sequence(self.cell.value) {
+            self.cell.put_encoded(Section::Metadata, &FIRST_SEQUENCE_KEY, &sequence);
         }
     }
 
-    fn get_first_table_sequence(&self) -> u64 {
-        self.value[Section::Metadata].get(&FIRST_SEQUENCE_KEY).map_or(u64::MAX, decode_entry)
-    }
-
     fn may_block_callbacks(&self, destination: CellId) -> bool {
-        let entries = self.value[Section::Outbox].iter();
+        let entries = self.cell.value[Section::Outbox].iter();
         let entries = entries.filter(|(key, _)| OutboxKey::decode(key).destination == destination);
         entries.map(|(_, entry)| entry.len()).sum::<usize>() >= MIN_BLOCKER_BYTES
     }
@@ -132,11 +147,14 @@ impl Transaction<'_> {
     /// Drops callbacks until that of the send `sequence`, with `argument`, fits: the oldest failed ones
     /// first. A table beyond the limit only stops growing.
     pub(super) fn reserve_callback_capacity(&mut self, sequence: u64, argument: &[u8]) {
-        if sequence < self.get_first_table_sequence() || is_mutation_active("omit_callback_limit") {
+        if sequence < get_first_table_sequence(self.cell.value)
+            || is_mutation_active("omit_callback_limit")
+        {
             return;
         }
         let new_bytes = count_callback_bytes(argument);
-        let mut callbacks = self.list_callbacks_above(MAX_TABLE_BYTES.saturating_sub(new_bytes));
+        let mut callbacks =
+            list_callbacks_above(self.cell.value, MAX_TABLE_BYTES.saturating_sub(new_bytes));
         callbacks.retain(|callback| !callback.is_legacy);
         let total_bytes = sum_callback_bytes(callbacks.iter()) + new_bytes;
         let mut excess_bytes = total_bytes.saturating_sub(MAX_TABLE_BYTES).min(new_bytes);
@@ -149,29 +167,16 @@ impl Transaction<'_> {
             dropped_callbacks.push((name, callback.method.to_owned()));
         }
         for (name, method) in dropped_callbacks {
-            self.set(Section::Timers, name.as_bytes(), None);
+            self.cell.set(Section::Timers, name.as_bytes(), None);
             let error = ErrorCode::StateTooLarge.with_message(format!(
                 "callback {name} was dropped before it succeeded, because cell {} stores at most \
                  {MAX_TABLE_BYTES} bytes of callbacks; deploy a fix for its method {method}",
-                self.name
+                self.cell.name
             ));
             self.record_send_error(None, &method, &error);
-            self.report_failure("callback_dropped", &json!({"timer": name, "method": method}));
+            self.cell
+                .events()
+                .report_failure("callback_dropped", &json!({"timer": name, "method": method}));
         }
-    }
-
-    /// Returns the callbacks in the order of their sends, or none if they cannot reach `byte_count`.
-    fn list_callbacks_above(&self, byte_count: usize) -> Vec<StoredCallback<'_>> {
-        let timers = &self.value[Section::Timers];
-        if timers.byte_count() + timers.len() * MIN_CALLBACK_BYTES < byte_count {
-            return Vec::new();
-        }
-        let first_name = format_callback_name(self.get_first_table_sequence());
-        let decode_callback = |(name, entry)| {
-            let (timer, call) = decode_stored_timer(entry);
-            let is_legacy = name < first_name.as_bytes();
-            StoredCallback { name, timer, method: call.method, argument: call.payload, is_legacy }
-        };
-        timers.scan_prefix(CALLBACK_PREFIX.as_bytes()).map(decode_callback).collect()
     }
 }

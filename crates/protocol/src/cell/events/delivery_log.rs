@@ -2,7 +2,7 @@
 
 use cellswarm_types::{CommandDelivery, ConsumerKey, DeliveryLog, FencingToken, Section};
 
-use super::{MetadataKey, Transaction, decode_entry};
+use crate::cell::{EventStore, MetadataKey, decode_entry};
 
 const HORIZON_KEY: [u8; 1] = [MetadataKey::DeliveryHorizon as u8];
 
@@ -10,23 +10,23 @@ fn build_key(kind: MetadataKey, key: &ConsumerKey) -> Vec<u8> {
     [&[kind as u8], &key[..]].concat()
 }
 
-impl Transaction<'_> {
+impl EventStore<'_, '_> {
     /// Call it for each new command. Disk format 4 has sent the earlier ones without a trace in the cell.
     pub(super) fn start_delivery_logs(&mut self, command: FencingToken) {
-        if self.value[Section::Metadata].get(&HORIZON_KEY).is_none() {
+        if self.cell.value[Section::Metadata].get(&HORIZON_KEY).is_none() {
             let horizon = FencingToken::at_end_of(command.version.saturating_sub(1));
-            self.put_encoded(Section::Metadata, &HORIZON_KEY, &horizon);
+            self.cell.put_encoded(Section::Metadata, &HORIZON_KEY, &horizon);
         }
     }
 
     pub(super) fn read_delivery_log(&self, key: &ConsumerKey) -> DeliveryLog {
-        let metadata = &self.value[Section::Metadata];
+        let metadata = &self.cell.value[Section::Metadata];
         let prefix = build_key(MetadataKey::CommandDelivery, key);
         let floor = metadata.get(&build_key(MetadataKey::CommandFloor, key));
         let horizon = metadata.get(&HORIZON_KEY);
         DeliveryLog {
             floor: floor.map(decode_entry).unwrap_or_default(),
-            horizon: horizon.map_or(FencingToken::at_end_of(self.base_version), decode_entry),
+            horizon: horizon.map_or(FencingToken::at_end_of(self.cell.base_version), decode_entry),
             deliveries: metadata
                 .scan_prefix(&prefix)
                 .map(|(_, entry)| decode_entry(entry))
@@ -37,11 +37,11 @@ impl Transaction<'_> {
     /// Removes the deliveries that `cursor` has passed.
     pub(super) fn truncate_delivery_log(&mut self, key: &ConsumerKey, cursor: FencingToken) {
         let prefix = build_key(MetadataKey::CommandDelivery, key);
-        let entries = self.value[Section::Metadata].scan_prefix(&prefix);
+        let entries = self.cell.value[Section::Metadata].scan_prefix(&prefix);
         let passed =
             entries.filter(|(_, entry)| decode_entry::<CommandDelivery>(entry).token <= cursor);
         for key in Vec::from_iter(passed.map(|(key, _)| key.to_vec())) {
-            self.set(Section::Metadata, &key, None);
+            self.cell.set(Section::Metadata, &key, None);
         }
     }
 }

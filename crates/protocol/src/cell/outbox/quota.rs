@@ -4,27 +4,30 @@ use cellswarm_types::{
     CellError, CellSend, OutboxUsage, RunKind, Section, SendAdmission, is_below_outbox_limits,
 };
 
-use super::Transaction;
-use super::outbox::{OutboxKey, decode_reserve};
+use super::{OutboxKey, decode_reserve};
+use crate::cell::Outbox;
 
-impl Transaction<'_> {
+impl Outbox<'_, '_> {
     /// See [`OutboxUsage::admit_sends`].
-    pub(super) fn admit_sends(
+    pub(in crate::cell) fn admit_sends(
         &self,
         sends: &[CellSend],
         kind: RunKind,
     ) -> Result<Vec<SendAdmission>, CellError> {
         match self.measure_outbox(sends) {
-            Some(usage) => {
-                usage.admit_sends(self.name, sends, kind, self.node.is_destination_stalled)
-            }
+            Some(usage) => usage.admit_sends(
+                self.cell.name,
+                sends,
+                kind,
+                self.cell.node.is_destination_stalled,
+            ),
             None => Ok(vec![SendAdmission::Stored { reserve: None }; sends.len()]),
         }
     }
 
     /// Returns `None`, without reading the entries, if no limit can refuse `sends`.
-    pub(super) fn measure_outbox(&self, sends: &[CellSend]) -> Option<OutboxUsage> {
-        let outbox = &self.value[Section::Outbox];
+    pub(in crate::cell) fn measure_outbox(&self, sends: &[CellSend]) -> Option<OutboxUsage> {
+        let outbox = &self.cell.value[Section::Outbox];
         if is_below_outbox_limits(outbox.len(), outbox.byte_count(), sends) {
             return None;
         }

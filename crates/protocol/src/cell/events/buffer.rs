@@ -11,8 +11,8 @@ use cellswarm_types::{DeletedEvent, Event, EventStream, FencingToken, Section, S
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::events::decode_event;
-use super::{MetadataKey, Transaction};
+use super::decode_event;
+use crate::cell::{EventStore, MetadataKey};
 
 /// A buffer holds as much as this many full shares. Beyond that, its largest share loses events.
 const MAX_FULL_SHARES: usize = 3;
@@ -21,7 +21,7 @@ const MAX_DELETED_NAME_COUNT: usize = 64;
 
 /// The events that deletions have dropped since the last eviction. This format is stored.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct DeletedEvents {
+pub(in crate::cell) struct DeletedEvents {
     /// The time of the last dropped event that `events` does not cover.
     eviction_time: Option<SwarmTime>,
     /// In token order.
@@ -29,7 +29,7 @@ pub(super) struct DeletedEvents {
 }
 
 /// A section that keeps the most recent events. A key is a token, followed by the ID of a share.
-pub(super) struct EventBuffer {
+pub(in crate::cell) struct EventBuffer {
     pub stream: EventStream,
     pub section: Section,
     /// Holds the highest token of a dropped event.
@@ -40,7 +40,7 @@ pub(super) struct EventBuffer {
     max_bytes: usize,
 }
 
-pub(super) const EVENTS: EventBuffer = EventBuffer {
+pub(in crate::cell) const EVENTS: EventBuffer = EventBuffer {
     stream: EventStream::Events,
     section: Section::Events,
     last_dropped_key: MetadataKey::LastDroppedEvent,
@@ -48,7 +48,7 @@ pub(super) const EVENTS: EventBuffer = EventBuffer {
     max_count: 256,
     max_bytes: 64 << 10,
 };
-pub(super) const LOGS: EventBuffer = EventBuffer {
+pub(in crate::cell) const LOGS: EventBuffer = EventBuffer {
     stream: EventStream::Logs,
     section: Section::Logs,
     last_dropped_key: MetadataKey::LastDroppedLog,
@@ -57,11 +57,11 @@ pub(super) const LOGS: EventBuffer = EventBuffer {
     max_bytes: 16 << 10,
 };
 
-pub(super) fn build_fencing_token_key(token: FencingToken) -> Vec<u8> {
+pub(in crate::cell) fn build_fencing_token_key(token: FencingToken) -> Vec<u8> {
     [&token.version.to_be_bytes()[..], &token.index.to_be_bytes()].concat()
 }
 
-impl Transaction<'_> {
+impl EventStore<'_, '_> {
     pub(super) fn store_event(&mut self, buffer: &EventBuffer, event: &Event) {
         if !event.is_retained {
             self.start_delivery_logs(event.token);
@@ -70,7 +70,7 @@ impl Transaction<'_> {
         if !event.is_retained && !is_mutation_active("store_events_in_one_share") {
             key.extend((xxh3_64(event.name.as_bytes()) as u32).to_be_bytes());
         }
-        self.set(buffer.section, &key, Some(event.encode_entry()));
+        self.cell.set(buffer.section, &key, Some(event.encode_entry()));
         for excess_key in self.list_excess_keys(buffer, &key[TOKEN_KEY_BYTES..]) {
             self.drop_event(buffer, &excess_key);
         }
@@ -80,7 +80,8 @@ impl Transaction<'_> {
     }
 
     pub(super) fn drop_events_before(&mut self, buffer: &EventBuffer, token: FencingToken) {
-        let (table, end_key) = (self.value[buffer.section].clone(), build_fencing_token_key(token));
+        let (table, end_key) =
+            (self.cell.value[buffer.section].clone(), build_fencing_token_key(token));
         for (key, _) in table.iter().take_while(|(key, _)| **key < *end_key) {
             self.drop_event(buffer, key);
         }
@@ -89,14 +90,14 @@ impl Transaction<'_> {
     /// Drops all events, and keeps the last token of each name, so that a reader can tell whether it
     /// has missed one.
     pub(super) fn drop_deleted_events(&mut self) {
-        let table = self.value[EVENTS.section].clone();
+        let table = self.cell.value[EVENTS.section].clone();
         if table.is_empty() {
             return;
         }
-        let mut deleted: DeletedEvents = self.get_metadata(MetadataKey::DeletedEvents);
+        let mut deleted: DeletedEvents = self.cell.get_metadata(MetadataKey::DeletedEvents);
         let last_token = deleted.events.last().map(|event| event.token).unwrap_or_default();
-        if last_token != self.get_metadata(EVENTS.last_dropped_key) {
-            let eviction_time = Some(self.get_metadata(EVENTS.drop_time_key));
+        if last_token != self.cell.get_metadata(EVENTS.last_dropped_key) {
+            let eviction_time = Some(self.cell.get_metadata(EVENTS.drop_time_key));
             deleted = DeletedEvents { eviction_time, events: Vec::new() };
         }
         for (_, entry) in table.iter() {
@@ -108,8 +109,8 @@ impl Transaction<'_> {
                 deleted.eviction_time = deleted.eviction_time.max(Some(time));
             }
         }
-        self.set_metadata(MetadataKey::DeletedEvents, deleted);
-        self.drop_events_before(&EVENTS, FencingToken::at_end_of(self.base_version));
+        self.cell.set_metadata(MetadataKey::DeletedEvents, deleted);
+        self.drop_events_before(&EVENTS, FencingToken::at_end_of(self.cell.base_version));
     }
 
     /// Returns nothing unless only deletions have dropped the events from `time` on, up to `gap`.
@@ -119,7 +120,7 @@ impl Transaction<'_> {
         gap: FencingToken,
     ) -> Vec<DeletedEvent> {
         let DeletedEvents { eviction_time, mut events } =
-            self.get_metadata(MetadataKey::DeletedEvents);
+            self.cell.get_metadata(MetadataKey::DeletedEvents);
         let is_complete =
             eviction_time < Some(time) && events.last().is_some_and(|last| last.token == gap);
         events.retain(|event| is_complete && event.swarm_time >= time);
@@ -128,7 +129,7 @@ impl Transaction<'_> {
 
     /// Lists the keys of the oldest events of `share` that exceed its limits.
     fn list_excess_keys(&self, buffer: &EventBuffer, share: &[u8]) -> Vec<Vec<u8>> {
-        let table = &self.value[buffer.section];
+        let table = &self.cell.value[buffer.section];
         if table.len() <= buffer.max_count && table.byte_count() <= buffer.max_bytes {
             return Vec::new();
         }
@@ -143,7 +144,7 @@ impl Transaction<'_> {
 
     /// Returns the oldest key of the largest share, if all shares together are too large.
     fn find_key_above_total_limit(&self, buffer: &EventBuffer) -> Option<Vec<u8>> {
-        let table = &self.value[buffer.section];
+        let table = &self.cell.value[buffer.section];
         let has_excess_bytes = table.byte_count() > MAX_FULL_SHARES * buffer.max_bytes;
         if !has_excess_bytes && table.len() <= MAX_FULL_SHARES * buffer.max_count {
             return None;
@@ -157,14 +158,16 @@ impl Transaction<'_> {
     }
 
     fn drop_event(&mut self, buffer: &EventBuffer, key: &[u8]) {
-        let Some(event) = self.value[buffer.section].get(key).map(decode_event) else { return };
-        self.set(buffer.section, key, None);
+        let Some(event) = self.cell.value[buffer.section].get(key).map(decode_event) else {
+            return;
+        };
+        self.cell.set(buffer.section, key, None);
         if buffer.stream == EventStream::Events {
             self.record_dropped_event(&event);
         }
-        if event.token > self.get_metadata(buffer.last_dropped_key) {
-            self.set_metadata(buffer.last_dropped_key, event.token);
-            self.set_metadata::<SwarmTime>(buffer.drop_time_key, event.swarm_time);
+        if event.token > self.cell.get_metadata(buffer.last_dropped_key) {
+            self.cell.set_metadata(buffer.last_dropped_key, event.token);
+            self.cell.set_metadata::<SwarmTime>(buffer.drop_time_key, event.swarm_time);
         }
     }
 }

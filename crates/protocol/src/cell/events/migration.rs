@@ -6,8 +6,8 @@
 use cellswarm_types::codec::decode;
 use cellswarm_types::{ClockInstant, EmittedEvent, Event, Format3Event, Section, Version};
 
-use super::Transaction;
-use super::timers::{Timer, TimerKind, list_timers};
+use crate::cell::EventStore;
+use crate::cell::timers::{Timer, TimerKind, list_timers};
 
 /// Returns `None` for an entry of another format.
 fn decode_format_3_value(entry: &[u8]) -> Option<Event> {
@@ -16,12 +16,12 @@ fn decode_format_3_value(entry: &[u8]) -> Option<Event> {
 }
 
 /// Returns the version whose values of format 3 `timer` withholds, if any.
-pub(super) fn get_withheld_version(timer: &Timer) -> Option<Version> {
+pub(in crate::cell) fn get_withheld_version(timer: &Timer) -> Option<Version> {
     let is_one_shot = matches!(timer.kind, TimerKind::Delay(_) | TimerKind::At(_));
     (is_one_shot && timer.failure.is_some()).then_some(timer.version)
 }
 
-impl Transaction<'_> {
+impl EventStore<'_, '_> {
     /// Converts each value of format 3 that is current. No later failure withholds it.
     pub(super) fn migrate_current_values(&mut self) {
         for event in self.list_format_3_values() {
@@ -38,9 +38,9 @@ impl Transaction<'_> {
     }
 
     /// Must precede the cancellation or replacement of the timer `name`, which then never succeeds.
-    pub(super) fn migrate_values_of_timer(&mut self, name: &str) {
+    pub(in crate::cell) fn migrate_values_of_timer(&mut self, name: &str) {
         for event in self.list_format_3_values() {
-            if let Ok(timer) = self.get_timer(name)
+            if let Ok(timer) = self.cell.timers().get_timer(name)
                 && get_withheld_version(&timer) == Some(event.token.version)
             {
                 self.end_current_value(&event.name);
@@ -50,13 +50,13 @@ impl Transaction<'_> {
 
     /// Follows the success of a timer that has withheld the values of `version`. They get new tokens,
     /// because connected subscribers have passed the old ones.
-    pub(super) fn release_withheld_values(&mut self, version: Version) {
+    pub(in crate::cell) fn release_withheld_values(&mut self, version: Version) {
         for event in self.list_format_3_values() {
             if event.token.version != version || self.is_version_withheld(version) {
                 continue;
             }
             if !self.has_event_expired(&event) {
-                let lifetime = event.get_remaining_lifetime(&self.clock);
+                let lifetime = event.get_remaining_lifetime(&self.cell.clock);
                 let expires_in_ms = lifetime.map(|lifetime| lifetime.as_millis() as u64);
                 let event = EmittedEvent::new(event.name, event.payload);
                 self.publish_event(EmittedEvent { expires_in_ms, ..event });
@@ -65,12 +65,12 @@ impl Transaction<'_> {
     }
 
     fn is_version_withheld(&self, version: Version) -> bool {
-        list_timers(self.value).any(|(_, timer)| get_withheld_version(&timer) == Some(version))
+        list_timers(self.cell.value).any(|(_, timer)| get_withheld_version(&timer) == Some(version))
     }
 
     /// In token order.
     fn list_format_3_values(&self) -> Vec<Event> {
-        let entries = self.value[Section::LatestEvents].iter();
+        let entries = self.cell.value[Section::LatestEvents].iter();
         let mut events: Vec<_> =
             entries.filter_map(|(_, entry)| decode_format_3_value(entry)).collect();
         events.sort_by_key(|event| event.token);

@@ -5,6 +5,12 @@
 //! Within a generation, swarm times never decrease in token order. A pattern resumes from a time,
 //! and would otherwise skip or repeat events.
 
+pub(super) mod buffer;
+pub(super) mod consumers;
+mod current_values;
+mod delivery_log;
+pub(super) mod migration;
+
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -15,15 +21,20 @@ use cellswarm_types::{
     get_generation, get_generation_start,
 };
 
-use super::event_buffer::{EVENTS, EventBuffer, LOGS, build_fencing_token_key};
-use super::{MetadataKey, Transaction};
+use super::{CellEditor, MetadataKey};
 use crate::subscription::{Deletion, Segment};
+use buffer::{EVENTS, EventBuffer, LOGS, build_fencing_token_key};
 
-pub(super) fn decode_event(entry: &[u8]) -> Event {
+fn decode_event(entry: &[u8]) -> Event {
     Event::decode_entry(entry).expect("events are written or validated by this module")
 }
 
-impl Transaction<'_> {
+/// The events, log lines, current values and consumers of a cell.
+pub(crate) struct EventStore<'t, 'a> {
+    pub(super) cell: &'t mut CellEditor<'a>,
+}
+
+impl EventStore<'_, '_> {
     pub(super) fn publish_event(&mut self, emitted: EmittedEvent) {
         let event = self.create_event(&EVENTS, emitted);
         self.supersede_current_value(&event);
@@ -44,7 +55,7 @@ impl Transaction<'_> {
     /// Drops all events and log lines. Only fallbacks remain as current values.
     pub(super) fn clear_events(&mut self) {
         self.drop_deleted_events();
-        self.drop_events_before(&LOGS, FencingToken::at_end_of(self.base_version));
+        self.drop_events_before(&LOGS, FencingToken::at_end_of(self.cell.base_version));
         let mut ended_values = Vec::new();
         for Event { token, name, payload, fallback, is_fallback, .. } in self.list_current_values()
         {
@@ -60,17 +71,17 @@ impl Transaction<'_> {
             self.append_event(&EVENTS, event);
         }
         if !ended_values.is_empty() {
-            let deletion = Deletion { version: self.new_version, ended_values };
+            let deletion = Deletion { version: self.cell.new_version, ended_values };
             self.open_segment(&EVENTS).deletion = Some(deletion.into());
         }
     }
 
     /// Makes the stored copy of the retained `event` expired on every clock, or replaces it with
     /// `fallback`. The subscribers that have received `event` apply its expiry themselves.
-    pub(super) fn replace_expired_event(&mut self, event: &Event, fallback: Option<&Event>) {
+    fn replace_expired_event(&mut self, event: &Event, fallback: Option<&Event>) {
         let key = build_fencing_token_key(event.token);
-        if self.value[EVENTS.section].get(&key).is_some() {
-            self.set(EVENTS.section, &key, None);
+        if self.cell.value[EVENTS.section].get(&key).is_some() {
+            self.cell.set(EVENTS.section, &key, None);
             let expiry = Expiry { start: ClockInstant::from_elapsed_ms(0), lifetime_ms: 0 };
             let expired = Event { expiry: Some(expiry.into()), ..event.clone() };
             self.store_event(&EVENTS, fallback.unwrap_or(&expired));
@@ -79,13 +90,13 @@ impl Transaction<'_> {
 
     /// Returns what the transaction has for subscribers, once it is committed.
     pub fn take_segments(&mut self) -> Vec<Segment> {
-        if get_generation(self.version()) > get_generation(self.base_version) {
+        if get_generation(self.cell.version()) > get_generation(self.cell.base_version) {
             // An import has replaced the history, so every subscriber must read it.
             return EventStream::ALL
-                .map(|stream| self.create_segment(stream, self.version()))
+                .map(|stream| self.create_segment(stream, self.cell.version()))
                 .into();
         }
-        std::mem::take(&mut self.segments)
+        std::mem::take(&mut self.cell.segments)
     }
 
     pub(super) fn read_events(
@@ -121,15 +132,15 @@ impl Transaction<'_> {
         let ended_values =
             self.list_ended_values().filter(|_| current_values != CurrentValues::Never);
         Ok(LocatedBatch {
-            event_ages: events.iter().map(|event| event.get_age(&self.clock)).collect(),
-            replicas: self.header.config.members.clone(),
+            event_ages: events.iter().map(|event| event.get_age(&self.cell.clock)).collect(),
+            replicas: self.cell.header.config.members.clone(),
             batch: EventBatch {
-                cell: self.name.clone(),
+                cell: self.cell.name.clone(),
                 events,
                 current_values: includes_current_values.then(|| self.list_current_values()),
                 ended_values: ended_values.collect(),
                 expired_commands,
-                cancellation_horizon: self.get_metadata(MetadataKey::CancellationHorizon),
+                cancellation_horizon: self.cell.get_metadata(MetadataKey::CancellationHorizon),
                 gap,
                 deleted_events: match (stream, start, gap) {
                     (EventStream::Events, EventPosition::Since(time), Some(gap)) => {
@@ -143,7 +154,7 @@ impl Transaction<'_> {
                     Vec::new()
                 },
                 base_version,
-                cursor: start.get_cursor_at(self.base_version),
+                cursor: start.get_cursor_at(self.cell.base_version),
             },
         })
     }
@@ -157,21 +168,20 @@ impl Transaction<'_> {
         gap: Option<FencingToken>,
     ) -> Version {
         let end_key = first.map(build_fencing_token_key);
-        let mut entries = self.value[buffer.section].iter();
+        let mut entries = self.cell.value[buffer.section].iter();
         let previous = entries.rfind(|(key, _)| end_key.as_ref().is_none_or(|end| **key < **end));
         let previous = previous.map_or(0, |(_, entry)| decode_event(entry).token.version);
         match (gap, start) {
-            (None, _) => {
-                previous.max(self.get_metadata::<FencingToken>(buffer.last_dropped_key).version)
-            }
+            (None, _) => previous
+                .max(self.cell.get_metadata::<FencingToken>(buffer.last_dropped_key).version),
             (Some(_), EventPosition::After(token)) => token.version,
             (Some(_), _) => previous,
         }
     }
 
     /// Returns the highest token that an event from before the last restore or recovery can have.
-    pub(super) fn get_generation_fencing_token(&self) -> FencingToken {
-        FencingToken::at_end_of(get_generation_start(get_generation(self.base_version)))
+    fn get_generation_fencing_token(&self) -> FencingToken {
+        FencingToken::at_end_of(get_generation_start(get_generation(self.cell.base_version)))
     }
 
     /// Returns the stored events after `token`, and the gap before them.
@@ -180,9 +190,9 @@ impl Transaction<'_> {
         buffer: &EventBuffer,
         token: FencingToken,
     ) -> (Vec<Event>, Option<FencingToken>) {
-        let entries =
-            self.value[buffer.section].iter_from(Bound::Excluded(&build_fencing_token_key(token)));
-        let mut last_lost: FencingToken = self.get_metadata(buffer.last_dropped_key);
+        let entries = self.cell.value[buffer.section]
+            .iter_from(Bound::Excluded(&build_fencing_token_key(token)));
+        let mut last_lost: FencingToken = self.cell.get_metadata(buffer.last_dropped_key);
         if token.version > 0 {
             // A new generation may have discarded events that followed the reader's token.
             last_lost = last_lost.max(self.get_generation_fencing_token());
@@ -203,7 +213,7 @@ impl Transaction<'_> {
         time: SwarmTime,
     ) -> (Vec<Event>, Option<FencingToken>) {
         let (mut events, mut gap) = self.read_events_after(buffer, FencingToken::default());
-        gap.take_if(|_| self.get_metadata::<SwarmTime>(buffer.drop_time_key) < time);
+        gap.take_if(|_| self.cell.get_metadata::<SwarmTime>(buffer.drop_time_key) < time);
         let generation_token = self.get_generation_fencing_token();
         let earlier_count = events.partition_point(|event| event.token <= generation_token);
         if events.drain(..earlier_count).any(|event| event.swarm_time >= time) {
@@ -214,7 +224,7 @@ impl Transaction<'_> {
 
     fn create_segment(&self, stream: EventStream, base_version: Version) -> Segment {
         Segment {
-            cell: self.name.clone(),
+            cell: self.cell.name.clone(),
             stream,
             base_version,
             events: Vec::new(),
@@ -224,22 +234,24 @@ impl Transaction<'_> {
 
     /// Returns the token and time of the newest event of `buffer`, even if that has been dropped.
     fn get_last_position(&self, buffer: &EventBuffer) -> (FencingToken, SwarmTime) {
-        let last_entry = self.value[buffer.section].iter().next_back();
+        let last_entry = self.cell.value[buffer.section].iter().next_back();
         let last_event = last_entry.map(|(_, entry)| decode_event(entry));
-        let dropped =
-            (self.get_metadata(buffer.last_dropped_key), self.get_metadata(buffer.drop_time_key));
+        let dropped = (
+            self.cell.get_metadata(buffer.last_dropped_key),
+            self.cell.get_metadata(buffer.drop_time_key),
+        );
         last_event.map_or(dropped, |event| dropped.max((event.token, event.swarm_time)))
     }
 
     /// Returns the segment that holds this transaction's events of `buffer`.
     fn open_segment(&mut self, buffer: &EventBuffer) -> &mut Segment {
-        let index = self.segments.iter().position(|segment| segment.stream == buffer.stream);
+        let index = self.cell.segments.iter().position(|segment| segment.stream == buffer.stream);
         let index = index.unwrap_or_else(|| {
             let (last_token, _) = self.get_last_position(buffer);
-            self.segments.push(self.create_segment(buffer.stream, last_token.version));
-            self.segments.len() - 1
+            self.cell.segments.push(self.create_segment(buffer.stream, last_token.version));
+            self.cell.segments.len() - 1
         });
-        &mut self.segments[index]
+        &mut self.cell.segments[index]
     }
 
     fn create_event(&mut self, buffer: &EventBuffer, emitted: EmittedEvent) -> Event {
@@ -252,19 +264,20 @@ impl Transaction<'_> {
         let (last_token, last_time) = self.get_last_position(buffer);
         let is_ordered = last_token > self.get_generation_fencing_token()
             && !is_mutation_active("event_time_decreases");
-        let create_expiry = |lifetime_ms| Expiry { start: self.clock.get_instant(), lifetime_ms };
+        let create_expiry =
+            |lifetime_ms| Expiry { start: self.cell.clock.get_instant(), lifetime_ms };
         Event {
-            token: FencingToken { version: self.new_version, index },
-            time: self.clock.calendar.unix_ms,
+            token: FencingToken { version: self.cell.new_version, index },
+            time: self.cell.clock.calendar.unix_ms,
             name,
             payload,
-            swarm_time: self.clock.swarm_time.max(if is_ordered { last_time } else { 0 }),
+            swarm_time: self.cell.clock.swarm_time.max(if is_ordered { last_time } else { 0 }),
             is_retained,
             expiry: expires_in_ms.map(create_expiry).map(Box::new),
-            emitted_at: (!is_retained).then(|| self.clock.get_instant().into()),
+            emitted_at: (!is_retained).then(|| self.cell.clock.get_instant().into()),
             fallback,
             is_fallback: false,
-            cause_id: self.cause.as_ref().map(|cause| cause.id),
+            cause_id: self.cell.cause.as_ref().map(|cause| cause.id),
         }
     }
 

@@ -13,9 +13,9 @@ use cellswarm_types::{
     CellError, EmittedEvent, EndedValue, ErrorCode, Event, FencingToken, Section,
 };
 
-use super::event_buffer::EVENTS;
-use super::events::decode_event;
-use super::{MetadataKey, Transaction, decode_entry};
+use super::buffer::EVENTS;
+use super::decode_event;
+use crate::cell::{EventStore, MetadataKey, decode_entry};
 
 const MAX_RETAINED_NAMES: usize = 256;
 /// A run that adds a name must stay within this total of payloads. Other runs may reach twice as
@@ -28,10 +28,10 @@ fn build_ended_value_key(name: &str) -> Vec<u8> {
     [&ENDED_VALUE_PREFIX, name.as_bytes()].concat()
 }
 
-impl Transaction<'_> {
+impl EventStore<'_, '_> {
     /// Fails if the current values would exceed their limits after `events`, even without the
     /// expired ones.
-    pub(super) fn reserve_event_capacity(
+    pub(in crate::cell) fn reserve_event_capacity(
         &mut self,
         events: &[EmittedEvent],
     ) -> Result<(), CellError> {
@@ -44,10 +44,10 @@ impl Transaction<'_> {
     pub(super) fn supersede_current_value(&mut self, event: &Event) {
         if event.is_retained || is_mutation_active("retain_one_shot_event") {
             let name = event.name.as_bytes();
-            if self.value[Section::LatestEvents].get(name).is_none() {
-                self.set(Section::Metadata, &build_ended_value_key(&event.name), None);
+            if self.cell.value[Section::LatestEvents].get(name).is_none() {
+                self.cell.set(Section::Metadata, &build_ended_value_key(&event.name), None);
             }
-            self.set(Section::LatestEvents, name, Some(event.encode_entry()));
+            self.cell.set(Section::LatestEvents, name, Some(event.encode_entry()));
         } else if !is_mutation_active("keep_superseded_event") {
             self.end_current_value(&event.name);
         }
@@ -55,15 +55,15 @@ impl Transaction<'_> {
 
     /// Must precede each read of the events or current values. Fails if that would end a value while
     /// this node is still measuring the outage before its start.
-    pub(super) fn update_current_values(&mut self) -> Result<(), CellError> {
-        let is_clock_starting = !self.is_clock_ready();
+    pub(in crate::cell) fn update_current_values(&mut self) -> Result<(), CellError> {
+        let is_clock_starting = !self.cell.is_clock_ready();
         let may_end = |entry| self.has_event_expired(&decode_event(entry));
         if is_clock_starting
-            && self.value[Section::LatestEvents].iter().any(|(_, entry)| may_end(entry))
+            && self.cell.value[Section::LatestEvents].iter().any(|(_, entry)| may_end(entry))
         {
             return Err(ErrorCode::Unavailable.with_message(format!(
                 "the host of cell {} is synchronizing its clock after a restart; retry",
-                self.name
+                self.cell.name
             )));
         }
         self.migrate_current_values();
@@ -89,24 +89,27 @@ impl Transaction<'_> {
 
     /// Leaves `name` without a current value, and records the token of the one that it had.
     pub(super) fn end_current_value(&mut self, name: &str) {
-        let Some(entry) = self.value[Section::LatestEvents].get(name.as_bytes()) else { return };
+        let Some(entry) = self.cell.value[Section::LatestEvents].get(name.as_bytes()) else {
+            return;
+        };
         let token = decode_event(entry).token;
-        self.set(Section::LatestEvents, name.as_bytes(), None);
-        self.put_encoded(Section::Metadata, &build_ended_value_key(name), &token);
+        self.cell.set(Section::LatestEvents, name.as_bytes(), None);
+        self.cell.put_encoded(Section::Metadata, &build_ended_value_key(name), &token);
         if self.scan_ended_values().count() > MAX_ENDED_VALUES
             && let Some(oldest) = self.list_ended_values().min_by_key(|value| value.token)
         {
-            self.set(Section::Metadata, &build_ended_value_key(&oldest.name), None);
+            self.cell.set(Section::Metadata, &build_ended_value_key(&oldest.name), None);
             // No reader could tell any more whether it has cancelled them.
             self.drop_events_before(&EVENTS, oldest.token);
-            let horizon = oldest.token.max(self.get_metadata(MetadataKey::CancellationHorizon));
-            self.set_metadata(MetadataKey::CancellationHorizon, horizon);
+            let horizon =
+                oldest.token.max(self.cell.get_metadata(MetadataKey::CancellationHorizon));
+            self.cell.set_metadata(MetadataKey::CancellationHorizon, horizon);
         }
     }
 
     /// In token order.
-    pub(super) fn list_current_values(&self) -> Vec<Event> {
-        let entries = self.value[Section::LatestEvents].iter();
+    pub(in crate::cell) fn list_current_values(&self) -> Vec<Event> {
+        let entries = self.cell.value[Section::LatestEvents].iter();
         let entries = entries.filter(|(_, entry)| !self.is_withheld_entry(entry));
         let mut events: Vec<_> = entries.map(|(_, entry)| decode_event(entry)).collect();
         events.sort_by_key(|event| event.token);
@@ -121,7 +124,7 @@ impl Transaction<'_> {
     }
 
     fn scan_ended_values(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.value[Section::Metadata].scan_prefix(&ENDED_VALUE_PREFIX)
+        self.cell.value[Section::Metadata].scan_prefix(&ENDED_VALUE_PREFIX)
     }
 
     /// A restore or a recovery counts as an outage of unknown length.
@@ -129,12 +132,12 @@ impl Transaction<'_> {
         let is_restored = event.token <= self.get_generation_fencing_token()
             && !is_mutation_active("expiry_survives_restore");
         event
-            .get_remaining_lifetime(&self.clock)
+            .get_remaining_lifetime(&self.cell.clock)
             .is_some_and(|lifetime| lifetime.is_zero() || is_restored)
     }
 
     fn check_event_capacity(&self, events: &[EmittedEvent]) -> Result<(), CellError> {
-        let retained = &self.value[Section::LatestEvents];
+        let retained = &self.cell.value[Section::LatestEvents];
         let (mut name_count, mut byte_count) = (retained.len(), retained.byte_count());
         let last_events: BTreeMap<_, _> = events.iter().map(|event| (&event.name, event)).collect();
         for (name, event) in last_events {
@@ -160,7 +163,7 @@ impl Transaction<'_> {
             "cell {} would retain events of {name_count} names and {byte_count} bytes, above the \
              limit of {MAX_RETAINED_NAMES} names or {MAX_RETAINED_BYTES} bytes; nothing was changed; \
              an event with `retain: false` takes no name, and frees its own",
-            self.name
+            self.cell.name
         )))
     }
 }

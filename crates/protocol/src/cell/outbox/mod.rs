@@ -4,6 +4,9 @@
 //!
 //! The removal of a send commits together with the scheduling of its callback, so that runs once.
 
+pub(super) mod callback_table;
+mod quota;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::deletion::has_deletion_marker;
 use super::restoration::is_suspended;
-use super::{MetadataKey, Transaction, decode_entry};
+use super::{CellEditor, MetadataKey, decode_entry};
 
 const MAX_PENDING_ACTIVATIONS: usize = 1024;
 /// The creator of a cell normally activates it within this time, and the directory only checks.
@@ -74,7 +77,7 @@ pub(crate) enum OutboxContent {
 }
 
 /// Returns the reserve toward which a stored [`OutboxEntry`] counts, without decoding its send.
-pub(super) fn decode_reserve(mut entry: &[u8]) -> Option<RunKind> {
+fn decode_reserve(mut entry: &[u8]) -> Option<RunKind> {
     /// Has the variants of [`OutboxContent`].
     #[derive(Deserialize)]
     enum ContentPrefix {
@@ -157,12 +160,12 @@ fn convert_to_json(bytes: &[u8]) -> String {
 }
 
 /// The names sort by `sequence`.
-pub(super) fn format_callback_name(sequence: u64) -> String {
+fn format_callback_name(sequence: u64) -> String {
     format!("{CALLBACK_PREFIX}{sequence:016x}")
 }
 
 /// Returns the start of the argument of each callback of a send to `destination`.
-pub(super) fn format_callback_prefix(destination: &CellName) -> String {
+fn format_callback_prefix(destination: &CellName) -> String {
     format!(r#"{{"destination":{},"#, json!(destination))
 }
 
@@ -193,25 +196,31 @@ fn format_callback_argument(
     format!(r#"{prefix}"method":{method},"payload":{payload},{outcome}}}"#)
 }
 
-impl Transaction<'_> {
+/// The sends of a cell that have no outcome yet, and the limits of their callbacks.
+pub(crate) struct Outbox<'t, 'a> {
+    pub(super) cell: &'t mut CellEditor<'a>,
+}
+
+impl Outbox<'_, '_> {
     pub(super) fn enqueue_send(&mut self, send: CellSend, admission: SendAdmission) {
         let CellSend { destination, method, payload, on_reply, on_error, expires_in_ms } = send;
         let content = SendContent {
             method,
             payload,
-            catalog_revision: self.node.catalog_revision,
-            expiry: expires_in_ms.map(|lifetime_ms| (self.clock.get_instant(), lifetime_ms)),
+            catalog_revision: self.cell.node.catalog_revision,
+            expiry: expires_in_ms.map(|lifetime_ms| (self.cell.clock.get_instant(), lifetime_ms)),
             needs_reply: on_reply.is_some(),
             has_client_id: false,
         };
         if on_reply.is_some() || on_error.is_some() {
             self.start_callback_table(self.get_next_send_sequence());
         }
-        let send = StoredSend { content, on_reply, on_error, cause: self.cause.clone() };
+        let send = StoredSend { content, on_reply, on_error, cause: self.cell.cause.clone() };
         match admission {
             SendAdmission::Stored { .. } if destination.is_sink() => {
                 // The instant has a random timeline, so equal cells of two sites get different keys.
-                let identity = (self.name, self.get_next_send_sequence(), self.clock.get_instant());
+                let identity =
+                    (self.cell.name, self.get_next_send_sequence(), self.cell.clock.get_instant());
                 let key = xxh3_128(&encode(&identity));
                 self.enqueue_entry(destination, OutboxContent::SinkSend(key, send))
             }
@@ -229,14 +238,14 @@ impl Transaction<'_> {
     }
 
     pub(super) fn enqueue_activation(&mut self, cell: &CellName) -> Result<(), CellError> {
-        if self.value[Section::Outbox].len() >= MAX_PENDING_ACTIVATIONS {
+        if self.cell.value[Section::Outbox].len() >= MAX_PENDING_ACTIVATIONS {
             return Err(ErrorCode::Overloaded.with_message(format!(
                 "cell {cell} was not created: {} is already creating {MAX_PENDING_ACTIVATIONS} cells; retry after a delay",
-                self.name
+                self.cell.name
             )));
         }
-        self.set_metadata(MetadataKey::Time, self.time);
-        let due_time = self.time + ACTIVATION_DELAY_MS;
+        self.cell.set_metadata(MetadataKey::Time, self.cell.time);
+        let due_time = self.cell.time + ACTIVATION_DELAY_MS;
         self.enqueue_entry(cell.clone(), OutboxContent::Activation { due_time });
         Ok(())
     }
@@ -244,7 +253,7 @@ impl Transaction<'_> {
     /// Removes the entry at `key`, whose outcome is `result`. Returns false, and changes nothing, if
     /// the cell has no capacity for its callback.
     pub fn finish_send(&mut self, key: OutboxKey, result: &Result<Bytes, CellError>) -> bool {
-        let Some(entry) = get_outbox_entry(self.value, key) else { return true };
+        let Some(entry) = get_outbox_entry(self.cell.value, key) else { return true };
         if let Some(send) = entry.content.into_send() {
             if send.select_callback(result).is_some()
                 && !self.has_callback_capacity(key.sequence, &entry.destination)
@@ -253,16 +262,17 @@ impl Transaction<'_> {
             }
             self.report_send_outcome(key.sequence, &entry.destination, &send, result);
         }
-        self.set(Section::Outbox, &key.encode(), None);
+        self.cell.set(Section::Outbox, &key.encode(), None);
         true
     }
 
     pub(super) fn get_source_progress(&self, destination: CellId) -> SourceProgress {
-        let mut keys = self.value[Section::Outbox].iter().map(|(key, _)| OutboxKey::decode(key));
+        let mut keys =
+            self.cell.value[Section::Outbox].iter().map(|(key, _)| OutboxKey::decode(key));
         let first_pending_sequence = keys
             .find(|key| key.destination == destination)
             .map_or_else(|| self.get_next_send_sequence(), |key| key.sequence);
-        SourceProgress { first_pending_sequence, backup: self.get_backup_number() }
+        SourceProgress { first_pending_sequence, backup: self.cell.get_backup_number() }
     }
 
     fn report_send_outcome(
@@ -272,7 +282,7 @@ impl Transaction<'_> {
         send: &StoredSend,
         result: &Result<Bytes, CellError>,
     ) {
-        self.cause.clone_from(&send.cause);
+        self.cell.cause.clone_from(&send.cause);
         if result.is_err() && is_mutation_active("omit_send_failure") {
             return;
         }
@@ -284,7 +294,7 @@ impl Transaction<'_> {
         if let Some(method) = send.select_callback(result) {
             let argument = format_callback_argument(destination, &send.content, result);
             self.reserve_callback_capacity(sequence, argument.as_bytes());
-            self.schedule_callback(
+            self.cell.timers().schedule_callback(
                 &format_callback_name(sequence),
                 method.clone(),
                 argument.into(),
@@ -293,43 +303,48 @@ impl Transaction<'_> {
         if let Err(error @ CellError { code, message, .. }) = result {
             let method = &send.content.method;
             self.record_send_error(Some(destination), method, error);
-            self.report_failure(
+            self.cell.events().report_failure(
                 "send_failed",
                 &json!({"destination": destination, "method": method, "error": code, "message": message}),
             );
         }
     }
 
-    pub(super) fn record_send_error(
+    fn record_send_error(
         &mut self,
         destination: Option<&CellName>,
         method: &str,
         error: &CellError,
     ) {
         // An error record would list a deleted cell again.
-        if has_deletion_marker(self.value) {
-            self.count_error(ErrorSource::Send);
+        if has_deletion_marker(self.cell.value) {
+            self.cell.count_error(ErrorSource::Send);
         } else {
-            self.record_error(ErrorSource::Send, method, destination.map(CellName::as_str), error);
+            self.cell.record_error(
+                ErrorSource::Send,
+                method,
+                destination.map(CellName::as_str),
+                error,
+            );
         }
     }
 
     fn get_next_send_sequence(&self) -> u64 {
         // A new generation may have discarded sends that their destinations still remember.
-        let generation_start = get_generation_start(get_generation(self.new_version));
-        generation_start.max(self.get_metadata(MetadataKey::NextSendSequence))
+        let generation_start = get_generation_start(get_generation(self.cell.new_version));
+        generation_start.max(self.cell.get_metadata(MetadataKey::NextSendSequence))
     }
 
     fn allocate_send_sequence(&mut self) -> u64 {
         let sequence = self.get_next_send_sequence();
-        self.set_metadata(MetadataKey::NextSendSequence, sequence + 1);
+        self.cell.set_metadata(MetadataKey::NextSendSequence, sequence + 1);
         sequence
     }
 
     fn enqueue_entry(&mut self, destination: CellName, content: OutboxContent) {
         let key =
             OutboxKey { sequence: self.allocate_send_sequence(), destination: destination.id() };
-        let entry = OutboxEntry { version: self.new_version, destination, content };
-        self.put_encoded(Section::Outbox, &key.encode(), &entry);
+        let entry = OutboxEntry { version: self.cell.new_version, destination, content };
+        self.cell.put_encoded(Section::Outbox, &key.encode(), &entry);
     }
 }
