@@ -39,4 +39,5 @@ pub use route_table::{
     check_route_replacement, list_routes, put_route, remove_route, replace_routes, validate_route,
 };
 pub use server::MqttServer;
+pub use session_store::SESSION_QUOTA;
 pub use wire::ByteStream;

@@ -8,7 +8,7 @@ use cellswarm_engine::Limits;
 use cellswarm_membership::{DEFAULT_GRACE_PERIOD, DEFAULT_WEIGHT, Profile};
 use cellswarm_storage::{OpenMode, WearBudget};
 use cellswarm_transport::SwarmKey;
-use cellswarm_types::ReplicaId;
+use cellswarm_types::{PrefixQuota, ReplicaId};
 
 use crate::DEFAULT_DISCOVERY_PORT;
 
@@ -43,6 +43,7 @@ pub struct NodeConfig {
     pub open_mode: OpenMode,
     pub wear_budget: WearBudget,
     pub engine_limits: Limits,
+    pub prefix_quota: Option<&'static PrefixQuota>,
 }
 
 impl NodeConfig {
@@ -73,6 +74,7 @@ impl NodeConfig {
             open_mode: OpenMode::Normal,
             wear_budget: WearBudget::default(),
             engine_limits: Limits::default(),
+            prefix_quota: None,
         }
     }
 

@@ -135,6 +135,7 @@ impl Node {
             awake_replica_count: cellswarm_protocol::Settings::DEFAULT_AWAKE_REPLICA_COUNT,
             max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
             hot_ingress_count: cellswarm_protocol::Settings::DEFAULT_HOT_INGRESS_COUNT,
+            prefix_quota: self.config.prefix_quota,
         };
         EventLoop::new(shared, &self.config, settings, store, stored)
     }

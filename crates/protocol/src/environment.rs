@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use cellswarm_types::{
     CellId, CellName, CellResult, ClockReading, Engine, LogPosition, LogRecord, PageRead,
-    PathDelay, PeerStatus, Priority, ReplicaId, ReplicaSet, SinkAttempt, SwarmTime, Timestamp,
+    PathDelay, PeerStatus, PrefixQuota, Priority, ReplicaId, ReplicaSet, SinkAttempt, SwarmTime,
+    Timestamp,
 };
 
 /// Chosen by the caller of [`crate::Protocol::submit_request`], and returned with the result.
@@ -211,6 +212,7 @@ pub struct Settings {
     pub max_inbox_bytes: usize,
     /// The number of ingresses from which a busy cell uses proxies. With 0, every cell does.
     pub hot_ingress_count: u32,
+    pub prefix_quota: Option<&'static PrefixQuota>,
 }
 
 impl Settings {
@@ -244,6 +246,7 @@ impl Settings {
             awake_replica_count: Self::DEFAULT_AWAKE_REPLICA_COUNT,
             max_inbox_bytes: Self::DEFAULT_MAX_INBOX_BYTES,
             hot_ingress_count: Self::DEFAULT_HOT_INGRESS_COUNT,
+            prefix_quota: None,
         }
     }
 }

@@ -10,6 +10,7 @@ use cellswarm_storage::{
     tolerate_corruption,
 };
 use cellswarm_transport::SwarmKey;
+use cellswarm_types::PrefixQuota;
 use cellswarm_types::version::{Versions, get_max_cluster_version};
 use cellswarm_types::{ReplicaId, SwarmTime, codec};
 use serde::de::DeserializeOwned;
@@ -29,6 +30,7 @@ pub struct Settings {
     pub awake_replica_count: usize,
     pub max_inbox_bytes: usize,
     pub hot_ingress_count: u32,
+    pub prefix_quota: Option<&'static PrefixQuota>,
 }
 
 impl Settings {
@@ -42,6 +44,7 @@ impl Settings {
             awake_replica_count: cellswarm_protocol::Settings::DEFAULT_AWAKE_REPLICA_COUNT,
             max_inbox_bytes: cellswarm_protocol::Settings::DEFAULT_MAX_INBOX_BYTES,
             hot_ingress_count: cellswarm_protocol::Settings::DEFAULT_HOT_INGRESS_COUNT,
+            prefix_quota: None,
         }
     }
 }

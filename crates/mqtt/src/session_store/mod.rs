@@ -14,6 +14,7 @@ mod eviction;
 #[cfg(test)]
 mod golden;
 mod local_wills;
+mod quota;
 mod replica_copy;
 mod spare_blocks;
 mod sweep;
@@ -34,6 +35,7 @@ use cellswarm_types::{
 pub use claim::{Claim, ClaimRequest};
 pub use contacts::{ClientIdentity, Contact, LastContact, read_contact_page};
 pub use local_wills::{LocalWill, LocalWills, persist_local_wills};
+pub use quota::SESSION_QUOTA;
 pub use replica_copy::{RecordCopy, ReplicaCopy, read_local_copy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -86,13 +88,17 @@ impl ClientKey {
     }
 }
 
-/// The first byte of a key. The protocol's `session_quota` relies on the number of variants.
+/// The first byte of a key.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum KeyKind {
     Owner,
     Will,
     Entry,
     Contact,
+}
+
+impl KeyKind {
+    const ALL: [Self; 4] = [Self::Owner, Self::Will, Self::Entry, Self::Contact];
 }
 
 /// Names one entry of a persistent session. Only disk format 5 and earlier ones write the entries for

@@ -20,6 +20,7 @@ mod history;
 pub(crate) mod inbox;
 mod operations;
 pub(crate) mod outbox;
+mod prefix_quota;
 mod reply_blocks;
 mod reply_list;
 pub(crate) mod restoration;
@@ -31,7 +32,6 @@ mod sender_log;
 mod sender_reset;
 mod sender_segment;
 mod sender_sweep;
-mod session_quota;
 pub(crate) mod timers;
 mod validation;
 
@@ -40,7 +40,8 @@ use std::time::Duration;
 use cellswarm_types::codec::decode;
 use cellswarm_types::version::{ClusterVersion, next};
 use cellswarm_types::{
-    BackupNumber, CellId, ClockReading, DeltaBuilder, RecordHeader, Section, Value, Version,
+    BackupNumber, CellId, ClockReading, DeltaBuilder, PrefixQuota, RecordHeader, Section, Value,
+    Version,
 };
 pub(crate) use deferred_replies::FinishedCall;
 use editor::CellEditor;
@@ -156,6 +157,7 @@ pub(crate) struct NodeView<'a> {
     /// The format of the entries to write.
     pub cluster_version: ClusterVersion,
     pub max_inbox_bytes: usize,
+    pub prefix_quota: Option<&'static PrefixQuota>,
     /// The messages per second from which a cell is hot.
     pub hot_rate: u32,
     /// Every later version is this host's.

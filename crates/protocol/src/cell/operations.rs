@@ -306,7 +306,7 @@ impl Transaction<'_> {
                 state.byte_count()
             )));
         }
-        self.check_session_quota(&state, writes)?;
+        self.cell.check_prefix_quota(&state, writes)?;
         writes.iter().for_each(|(key, entry)| self.cell.set(Section::State, key, entry.clone()));
         if state.is_empty() && self.cell.name.type_name() == cellswarm_types::MODULE_TYPE {
             self.mark_unused_cell_deleted();

@@ -563,6 +563,7 @@ impl Host {
                 latest_backup: context.node.latest_backup,
                 cluster_version: context.environment.get_cluster_version(),
                 max_inbox_bytes: context.settings.max_inbox_bytes,
+                prefix_quota: context.settings.prefix_quota,
                 hot_rate: context.settings.get_hot_rate(),
                 adopted_version: self.adopted_version,
                 hosting_duration: context.now - *self.started_at.get_or_insert(context.now),

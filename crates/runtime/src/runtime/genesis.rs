@@ -11,7 +11,9 @@ use std::time::Duration;
 use cellswarm_membership::Genesis;
 use cellswarm_protocol::{Environment, Protocol};
 use cellswarm_storage::StoredCells;
-use cellswarm_types::{CellError, CellId, Engine, ErrorCode, Priority, ReplicaId, Timestamp};
+use cellswarm_types::{
+    CellError, CellId, Engine, ErrorCode, PrefixQuota, Priority, ReplicaId, Timestamp,
+};
 use rand::RngExt;
 
 use super::Runtime;
@@ -34,6 +36,7 @@ pub(super) struct GenesisState {
     awake_replica_count: usize,
     max_inbox_bytes: usize,
     hot_ingress_count: u32,
+    prefix_quota: Option<&'static PrefixQuota>,
     next_request_time: Timestamp,
     transfer_peers: Vec<ReplicaId>,
     has_created_directory_cells: bool,
@@ -46,6 +49,7 @@ impl GenesisState {
         awake_replica_count: usize,
         max_inbox_bytes: usize,
         hot_ingress_count: u32,
+        prefix_quota: Option<&'static PrefixQuota>,
     ) -> Self {
         Self {
             stored_cells,
@@ -53,6 +57,7 @@ impl GenesisState {
             awake_replica_count,
             max_inbox_bytes,
             hot_ingress_count,
+            prefix_quota,
             ..Self::default()
         }
     }
@@ -108,6 +113,7 @@ impl<E: Engine> Runtime<E> {
         settings.awake_replica_count = self.genesis.awake_replica_count;
         settings.max_inbox_bytes = self.genesis.max_inbox_bytes;
         settings.hot_ingress_count = self.genesis.hot_ingress_count;
+        settings.prefix_quota = self.genesis.prefix_quota;
         let mut protocol = Protocol::new(settings, std::mem::take(&mut self.genesis.stored_cells));
         for cell in std::mem::take(&mut self.genesis.damaged_cells) {
             protocol.handle_damaged_value(context, cell);

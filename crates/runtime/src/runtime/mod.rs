@@ -96,6 +96,7 @@ impl<E: Engine> Runtime<E> {
             awake_replica_count,
             max_inbox_bytes,
             hot_ingress_count,
+            prefix_quota,
         } = settings;
         assert_eq!(profile.replica, recovered.replica, "the profile names another replica ID");
         let mut rng = StdRng::from_seed(seed);
@@ -141,6 +142,7 @@ impl<E: Engine> Runtime<E> {
                 awake_replica_count,
                 max_inbox_bytes,
                 hot_ingress_count,
+                prefix_quota,
             ),
             gossip: GossipState::default(),
             domain_replicas: DomainReplicaCounter::new(now),

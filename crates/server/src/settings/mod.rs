@@ -236,6 +236,7 @@ impl NodeSettings {
                 max_state_bytes: usize::from(self.max_state_kib) << 10,
                 ..Limits::default()
             },
+            prefix_quota: Some(&cellswarm_mqtt::SESSION_QUOTA),
             ..NodeConfig::new(name, data_directory, key_file.key.clone(), self.listen)
         };
         Ok((config, key_file))
