@@ -302,7 +302,7 @@ impl Delivery {
             }
         }
         let stored: ConsumerState = codec::decode(&consumer.state).unwrap_or_default();
-        (queue.stored_cursor, queue.horizon) = (consumer.cursor, reply.horizon);
+        (queue.stored_cursor, queue.watermark) = (consumer.cursor, reply.watermark);
         queue.cursor = queue.cursor.max(consumer.cursor);
         if !was_owner || !queue.is_owner {
             queue.revision = consumer.revision;
@@ -313,8 +313,9 @@ impl Delivery {
         if let Some(log) = &reply.legacy_log {
             let completed =
                 log.deliveries.iter().filter(|other| other.stage == DeliveryStage::Completed);
-            queue.cursor =
-                completed.map(|other| other.token).fold(queue.cursor.max(log.floor), Ord::max);
+            queue.cursor = completed
+                .map(|other| other.token)
+                .fold(queue.cursor.max(log.low_watermark), Ord::max);
         }
         if request.reads_history
             && let Some(history) = queue.history.take()
@@ -390,15 +391,15 @@ impl Delivery {
         let origin = Origin { feed_number: 0, is_history: true };
         // Up to there, only the loaded record of an earlier release shows what was sent.
         let is_record_loaded = environment.get_record_status() != RecordStatus::Unloaded;
-        let legacy_horizon =
-            reply.legacy_log.as_ref().filter(|_| !is_record_loaded).map(|log| log.horizon);
+        let legacy_watermark =
+            reply.legacy_log.as_ref().filter(|_| !is_record_loaded).map(|log| log.watermark);
         let starts = queue.list_filter_starts(history);
         let has_unknown_start = history.group_start.is_some_and(|group| !group.is_complete);
         let expired =
             reply.expired_commands.iter().map(|command| (command, Some(DropCause::EXPIRED)));
         for (command, cause) in reply.commands.iter().map(|command| (command, None)).chain(expired)
         {
-            let is_unknown = Some(command.token) <= legacy_horizon;
+            let is_unknown = Some(command.token) <= legacy_watermark;
             let cause = cause.or(is_unknown.then_some(DropCause::UNCONFIRMED));
             let input = (&queue.cell, command, origin);
             let mut selections = self.select_command(environment, input, |_| &starts);
@@ -464,7 +465,7 @@ impl Delivery {
             let mut values = reply.last_values.iter().filter(|value| value.token > token);
             entry.is_superseded |= values
                 .any(|value| environment.has_topic(&queue.cell, &value.name, &entry.message.topic));
-            if token < reply.cancellation_horizon && entry.stage != Stage::Withheld {
+            if token < reply.cancellation_watermark && entry.stage != Stage::Withheld {
                 entry.drop_cause.get_or_insert(DropCause::UNVERIFIABLE);
             }
         }

@@ -204,8 +204,8 @@ pub(crate) struct Queue {
     /// The next cursor and state. `state.exchanges` has only the stored ones that no entry has resumed.
     pub cursor: FencingToken,
     pub state: ConsumerState,
-    /// See [`cellswarm_types::ConsumerReply::horizon`].
-    pub horizon: FencingToken,
+    /// See [`cellswarm_types::ConsumerReply::watermark`].
+    pub watermark: FencingToken,
     /// Set while changes other than those of entries wait for the consumer.
     pub registration: Option<Box<Registration>>,
     /// A block that the record has yet to commit, with that revision.
@@ -241,7 +241,7 @@ impl Queue {
             stored: ConsumerState::default(),
             cursor: FencingToken::default(),
             state: ConsumerState::default(),
-            horizon: FencingToken::default(),
+            watermark: FencingToken::default(),
             registration: None,
             pending_block: None,
             reclaimed_block: None,

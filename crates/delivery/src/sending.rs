@@ -127,7 +127,7 @@ impl Delivery {
             } else if entry.is_superseded && entry.wait_time <= now && !entry.is_settled {
                 DropCause::SUPERSEDED
             } else if entry.is_tracked
-                && entry.get_fencing_token() <= queue.horizon
+                && entry.get_fencing_token() <= queue.watermark
                 && !awaits_puback
             {
                 DropCause::UNCONFIRMED

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Every sequence of a connection, including those of its will, is below every sequence of a later
-//! connection. All connections of a client are one sender, and each call raises that sender's floor
+//! connection. All connections of a client are one sender, and each call raises that sender's low watermark
 //! in its cell. So a cell that has run a call of one connection refuses all older connections.
 
 use std::ops::Range;

@@ -104,7 +104,7 @@ impl EndedConnection {
     }
 
     /// A cell evicts an idle connection after 10 minutes, so the request also gets the ID of a session.
-    /// Its sender differs from that of the receipts, whose floor it must not raise. That ID has
+    /// Its sender differs from that of the receipts, whose low watermark it must not raise. That ID has
     /// `min_run_time`, so a cell that has evicted the session too refuses a repetition.
     fn build_request(
         &self,

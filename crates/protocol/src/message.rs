@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::batching::{Batch, Bundle};
-use crate::cell::calendar::InitialFloor;
+use crate::cell::calendar::InitialCalendarBound;
 use crate::proxy::RequestBatch;
 use crate::snapshot::SnapshotPatch;
 use crate::subscription::SubscriptionMessage;
@@ -40,11 +40,11 @@ pub enum Message {
         cell: CellId,
         config: Config,
     },
-    /// Installs the initial value. `config` and `floor` are those that the directory stores.
+    /// Installs the initial value. `config` and `calendar_bound` are those that the directory stores.
     Create {
         name: CellName,
         config: Config,
-        floor: Option<InitialFloor>,
+        calendar_bound: Option<InitialCalendarBound>,
     },
     Subscription(Box<SubscriptionMessage>),
     Batch(Batch),

@@ -463,8 +463,8 @@ impl Components {
             Message::Location { cell, config } => {
                 ingress.handle_location(context, replicas, cell, config)
             }
-            Message::Create { name, config, floor } => {
-                replicas.create_cell(context, name, config, floor)
+            Message::Create { name, config, calendar_bound } => {
+                replicas.create_cell(context, name, config, calendar_bound)
             }
             Message::Subscription(message) => {
                 self.subscriptions.handle_message(context, replicas, from, *message)

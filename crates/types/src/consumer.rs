@@ -36,7 +36,7 @@ pub struct Consumer {
     /// The events up to this token are finished.
     pub cursor: FencingToken,
     /// An evicted consumer with the same key may have read the events up to this token.
-    pub horizon: FencingToken,
+    pub watermark: FencingToken,
     /// The time and the cell's version of the last change.
     pub update_time: SwarmTime,
     pub update_version: Version,
@@ -63,7 +63,7 @@ pub enum ConsumerChange {
 
 impl ConsumerChange {
     /// Returns the changed consumer, or `None` if `stored` stays. `initial` has the requesting owner,
-    /// the cell's time and version, and the horizon of a new consumer.
+    /// the cell's time and version, and the watermark of a new consumer.
     pub fn apply(&self, stored: Option<&Consumer>, initial: Consumer) -> Option<Consumer> {
         let Consumer { owner, update_time, update_version, .. } = initial;
         let changed = match (self, stored) {
@@ -107,7 +107,7 @@ pub struct ConsumerReply {
     /// After the change. A refused change shows as another owner or revision.
     pub consumer: Option<Consumer>,
     /// The consumer may have read the events up to this token, whatever its cursor says.
-    pub horizon: FencingToken,
+    pub watermark: FencingToken,
     /// The stored commands that have not expired, in token order.
     pub commands: Vec<Event>,
     /// The other stored commands, without payloads.
@@ -116,8 +116,8 @@ pub struct ConsumerReply {
     pub dropped_commands: Vec<Event>,
     /// The last retained event of each name, whether or not it is still current.
     pub last_values: Vec<EndedValue>,
-    /// See [`crate::EventBatch::cancellation_horizon`].
-    pub cancellation_horizon: FencingToken,
+    /// See [`crate::EventBatch::cancellation_watermark`].
+    pub cancellation_watermark: FencingToken,
     /// What disk format 5 has stored under the key, unless the request is an update.
     pub legacy_log: Option<DeliveryLog>,
 }

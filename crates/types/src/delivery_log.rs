@@ -31,9 +31,9 @@ pub struct CommandDelivery {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeliveryLog {
     /// A connection has cancelled the undelivered commands up to this token.
-    pub floor: FencingToken,
+    pub low_watermark: FencingToken,
     /// A command up to this token may have been sent although `deliveries` lacks it.
-    pub horizon: FencingToken,
+    pub watermark: FencingToken,
     /// The open exchanges of each topic, and its last completed one.
     pub deliveries: Vec<CommandDelivery>,
 }

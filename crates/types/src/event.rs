@@ -315,7 +315,7 @@ pub struct EventBatch {
     pub expired_commands: Vec<Event>,
     /// The highest token of an ended value that the cell has evicted. Any one-shot command with a
     /// lower token may have been cancelled. Only a read of the cell sets it.
-    pub cancellation_horizon: FencingToken,
+    pub cancellation_watermark: FencingToken,
     /// Set if the reader has missed events that are no longer stored. None of them has a higher
     /// token. Members of `events` may have lower ones, because each name has its own share of storage.
     pub gap: Option<FencingToken>,
@@ -348,7 +348,7 @@ impl EventBatch {
             current_values: None,
             ended_values: Vec::new(),
             expired_commands: Vec::new(),
-            cancellation_horizon: FencingToken::default(),
+            cancellation_watermark: FencingToken::default(),
             gap: None,
             deleted_events: Vec::new(),
             last_commands: Vec::new(),

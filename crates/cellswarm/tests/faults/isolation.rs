@@ -90,7 +90,7 @@ fn limit_cpu(testbed: &mut Testbed, groups: &mut Vec<ControlGroup>) -> Result<()
 }
 
 /// Offers [`OVERLOAD_FACTOR`] times `capacity`. In each second, the nodes must answer
-/// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can. A miss of that floor is a known issue,
+/// [`MIN_GOODPUT_SHARE`] of what `surviving_share` of them can. A miss of that minimum is a known issue,
 /// and is reported instead of returned, down to [`COLLAPSE_GOODPUT_SHARE`]. See journal/bugs/k38-goodput-floor.md.
 async fn run_overload(
     generator: &LoadGenerator,

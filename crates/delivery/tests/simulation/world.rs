@@ -123,7 +123,7 @@ impl World {
                 .extend(progress.map(|(token, progress)| ((id, token), progress)));
             // Disk format 4 has left no trace in the cell.
             if self.site.random.random() {
-                cell.legacy_log.horizon = FencingToken::at_end_of(open.version + 1);
+                cell.legacy_log.watermark = FencingToken::at_end_of(open.version + 1);
             } else {
                 let create_delivery = |(token, stage)| CommandDelivery {
                     topic_hash: hash_topic(&topic),

@@ -123,7 +123,7 @@ impl CallQueue {
     }
 
     /// Ends the call `sequence` if `is_remote` holds for its cell. A submitted call must have timed out,
-    /// and be the oldest of its cell, because only that ends up below the cell's floor.
+    /// and be the oldest of its cell, because only that ends up below the cell's low watermark.
     pub fn abandon_call(
         &mut self,
         sequence: u64,
@@ -391,7 +391,7 @@ impl CallQueue {
             self.unavailable_cells
                 .extend(ordered_cell.filter(|cell| !self.unavailable_cells.contains(cell)));
         }
-        // Only the oldest calls can be abandoned, because only they end up below the cell's floor.
+        // Only the oldest calls can be abandoned, because only they end up below the cell's low watermark.
         while let Some(oldest) =
             find_oldest(&self.calls).filter(|&oldest| self.calls[oldest].is_qos_0)
         {

@@ -11,7 +11,7 @@ use cellswarm_types::codec::encode;
 use cellswarm_types::{BackupNumber, CellError, ErrorCode, Section, Value};
 use serde::{Deserialize, Serialize};
 
-use super::calendar::is_floor_key;
+use super::calendar::is_calendar_bound_key;
 use super::{CellEditor, MetadataKey, Transaction, decode_entry, get_metadata};
 
 /// The snapshot of an interrupted backup is dropped this long after the backup's start.
@@ -54,13 +54,13 @@ pub(crate) fn get_backup_number(value: &Value) -> BackupNumber {
 }
 
 impl Transaction<'_> {
-    /// True if the cell has never stored anything but a snapshot and a calendar floor.
+    /// True if the cell has never stored anything but a snapshot and a calendar bound.
     pub(super) fn is_cell_empty(&self) -> bool {
         self.cell.value[Section::State].is_empty()
             && Section::ALL.into_iter().all(|section| {
-                self.cell.value[section]
-                    .iter()
-                    .all(|(key, _)| is_snapshot_key(section, key) || is_floor_key(section, key))
+                self.cell.value[section].iter().all(|(key, _)| {
+                    is_snapshot_key(section, key) || is_calendar_bound_key(section, key)
+                })
             })
     }
 
@@ -98,7 +98,7 @@ impl Transaction<'_> {
         let backup = self.cell.node.latest_backup;
         let metadata = &self.cell.value[Section::Metadata];
         if metadata.len() <= 1
-            && metadata.iter().all(|(key, _)| is_floor_key(Section::Metadata, key))
+            && metadata.iter().all(|(key, _)| is_calendar_bound_key(Section::Metadata, key))
             && !self.cell.has_backup_expired(backup)
             && self.is_cell_empty()
         {

@@ -154,12 +154,12 @@ impl Transaction<'_> {
                 ErrorCode::AlreadyApplied,
                 "was handled earlier, and its reply or handler error is no longer stored",
             ),
-            None if Some(id.sequence) <= entry.floor => (
+            None if Some(id.sequence) <= entry.low_watermark => (
                 ErrorCode::SequenceExpired,
                 "is older than the sender's window; an earlier attempt may have taken effect",
             ),
             None if id.since.is_some_and(|since| {
-                !(entry.horizon..=self.cell.base_version).contains(&since)
+                !(entry.eviction_watermark..=self.cell.base_version).contains(&since)
             }) =>
             {
                 (
@@ -167,10 +167,16 @@ impl Transaction<'_> {
                     "has a Cell-Since that is not a recent version of the cell; an earlier attempt may have taken effect",
                 )
             }
-            None if id.kind.issued_at_s().is_some_and(|time_s| time_s < entry.horizon) => (
-                ErrorCode::SequenceExpired,
-                "is older than a sender that the cell has evicted; an earlier attempt may have taken effect",
-            ),
+            None if id
+                .kind
+                .issued_at_s()
+                .is_some_and(|time_s| time_s < entry.eviction_watermark) =>
+            {
+                (
+                    ErrorCode::SequenceExpired,
+                    "is older than a sender that the cell has evicted; an earlier attempt may have taken effect",
+                )
+            }
             None => return None,
         };
         let details = SequenceDetails {
@@ -212,7 +218,8 @@ impl Transaction<'_> {
         let time_s = now_s.max(id.kind.issued_at_s().unwrap_or(0));
         let entry = &mut self.senders.change_entry(sender).entry;
         let previous_class = EvictionClass::from_entry(&key, entry).filter(|_| !is_new);
-        let (previous_floor, previous_time_s) = (entry.floor, entry.activity.time_s);
+        let (previous_low_watermark, previous_time_s) =
+            (entry.low_watermark, entry.activity.time_s);
         let mut is_long = false;
         match outcome {
             Some((payload_hash, result)) => {
@@ -224,7 +231,8 @@ impl Transaction<'_> {
             None => entry.add_sequence(id.sequence, id.retry_window, self.cell.new_version, time_s),
         }
         entry.is_short_lived &= id.since.is_some();
-        let may_release_block = previous_floor < entry.floor || previous_time_s < now_s;
+        let may_release_block =
+            previous_low_watermark < entry.low_watermark || previous_time_s < now_s;
         self.cell.is_changed = true;
 
         let class = EvictionClass::from_entry(&key, entry);
@@ -261,8 +269,8 @@ impl Transaction<'_> {
         entry.is_short_lived = id.since.is_some();
         // A plain sender may have been evicted as a short-lived one, and may retry such a message.
         let class = EvictionClass::from_entry(&get_sender_key(id), &entry);
-        entry.horizon =
-            self.cell.get_metadata(class.unwrap_or(EvictionClass::ShortLived).horizon_key());
+        entry.eviction_watermark =
+            self.cell.get_metadata(class.unwrap_or(EvictionClass::ShortLived).watermark_key());
         entry
     }
 }

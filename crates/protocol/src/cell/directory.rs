@@ -14,20 +14,20 @@ use cellswarm_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::calendar::InitialFloor;
+use super::calendar::InitialCalendarBound;
 use super::{Transaction, decode_entry};
 
 /// Keeps a directory cell small enough to transfer in one message.
 const MAX_DIRECTORY_BYTES: usize = 4 << 20;
 
-/// An [`InitialFloor`] follows it, if the cell has one.
+/// An [`InitialCalendarBound`] follows it, if the cell has one.
 type DirectoryEntry = (CellName, Config);
 
 /// What a replica needs to install the first record of a cell.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Creation {
     pub config: Config,
-    pub floor: Option<InitialFloor>,
+    pub calendar_bound: Option<InitialCalendarBound>,
 }
 
 /// The answer to `Register` and `Lookup`.
@@ -60,7 +60,10 @@ impl Transaction<'_> {
     fn get_directory_entry(&self, name: &CellName) -> Option<(CellName, Creation)> {
         let mut entry = self.cell.value[Section::State].get(&get_key(name.id()))?;
         let (name, config) = decode_next(&mut entry).expect("entries are protected by checksums");
-        Some((name, Creation { config, floor: (!entry.is_empty()).then(|| decode_entry(entry)) }))
+        Some((
+            name,
+            Creation { config, calendar_bound: (!entry.is_empty()).then(|| decode_entry(entry)) },
+        ))
     }
 
     pub(super) fn look_up_cell(
@@ -75,7 +78,7 @@ impl Transaction<'_> {
                 .with_message(format!("the host of {} is still comparing clocks", self.cell.name))),
             None => {
                 self.cell.store_inherited_limit();
-                self.cell.store_calendar_floor(true);
+                self.cell.store_calendar_bound(true);
                 Ok(LookupResult::Absent(Some(self.cell.clock.calendar.unix_ms)))
             }
         }
@@ -105,10 +108,11 @@ impl Transaction<'_> {
                 // the new one's fencing tokens must be higher.
                 let epoch = get_generation_start(get_generation(self.cell.new_version));
                 let config = Config { epoch, ..config.clone() };
-                let (mut entry, floor) = (encode(&(name, &config)), self.cell.get_initial_floor());
-                floor.inspect(|floor| encode_into(floor, &mut entry));
+                let (mut entry, calendar_bound) =
+                    (encode(&(name, &config)), self.cell.get_initial_calendar_bound());
+                calendar_bound.inspect(|calendar_bound| encode_into(calendar_bound, &mut entry));
                 self.cell.set(Section::State, &get_key(name.id()), Some(entry.into()));
-                Ok(Creation { config, floor })
+                Ok(Creation { config, calendar_bound })
             }
         }
     }

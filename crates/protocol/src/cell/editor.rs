@@ -43,7 +43,7 @@ pub(crate) struct CellEditor<'a> {
 }
 
 impl<'a> CellEditor<'a> {
-    /// The caller must call [`Self::apply_calendar_floor`] next.
+    /// The caller must call [`Self::apply_calendar_bound`] next.
     pub(super) fn new(
         header: &'a RecordHeader,
         value: &'a mut Value,

@@ -88,7 +88,7 @@ impl Transaction<'_> {
         }
         outcome.log_lines.into_iter().for_each(|line| self.cell.events().append_log_line(line));
         if outcome.has_read_time {
-            self.cell.store_calendar_floor(is_read_only);
+            self.cell.store_calendar_bound(is_read_only);
         }
         // Only the code knows whether the method of a send, a timer or a callback is read-only.
         if outcome.is_read_only && !is_read_only {

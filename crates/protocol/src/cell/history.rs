@@ -30,7 +30,7 @@ impl CellEditor<'_> {
         Ok(history::read_samples(self.get_table(), range, self.clock.calendar.unix_ms))
     }
 
-    /// The time is not shown to a handler, so it needs no calendar floor.
+    /// The time is not shown to a handler, so it needs no calendar bound.
     pub(super) fn apply_series_changes(&mut self, changes: &[SeriesChange]) {
         if !changes.is_empty() {
             let time = self.clock.calendar.clone();

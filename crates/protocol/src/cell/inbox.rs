@@ -4,7 +4,7 @@
 //! # Invariants
 //!
 //! An outcome stays until its source has committed the removal of the send, so a send never ends as
-//! unknown. An eviction raises [`MetadataKey::InboxHorizon`] above the `since` of every copy of the
+//! unknown. An eviction raises [`MetadataKey::InboxWatermark`] above the `since` of every copy of the
 //! entry's sends, so a delayed copy never runs.
 
 use bytes::Bytes;
@@ -200,8 +200,9 @@ impl Transaction<'_> {
         if entry.highest_sequence < progress.first_pending_sequence
             || is_mutation_active("evict_pending_source")
         {
-            let horizon = entry.last_version.max(self.cell.get_metadata(MetadataKey::InboxHorizon));
-            self.cell.set_metadata(MetadataKey::InboxHorizon, horizon);
+            let watermark =
+                entry.last_version.max(self.cell.get_metadata(MetadataKey::InboxWatermark));
+            self.cell.set_metadata(MetadataKey::InboxWatermark, watermark);
             self.store_inbox_entry(source, None);
         } else if entry.outcomes.len() < outcome_count {
             self.store_inbox_entry(source, Some(&entry));
@@ -233,8 +234,8 @@ impl Transaction<'_> {
             return Some(SendStatus::Deferred { cause: None });
         }
         let may_be_evicted =
-            entry.is_none() && send.since < self.cell.get_metadata(MetadataKey::InboxHorizon);
-        (may_be_evicted && !is_mutation_active("ignore_inbox_horizon"))
+            entry.is_none() && send.since < self.cell.get_metadata(MetadataKey::InboxWatermark);
+        (may_be_evicted && !is_mutation_active("ignore_inbox_watermark"))
             .then_some(SendStatus::NeedsSince)
     }
 

@@ -73,9 +73,9 @@ enum MetadataKey {
     /// Present while a restore has suspended the timers and sends.
     Suspension = 8,
     /// Occurs in values of disk format 3, and is not read.
-    Format3CalendarFloor = 9,
+    Format3CalendarBound = 9,
     /// A bound on the calendar times that handlers have read.
-    CalendarFloor = 10,
+    CalendarBound = 10,
     /// The era of the calendar to which the cron timers are adapted.
     CronEra = 11,
     StateVersion = 12,
@@ -84,15 +84,15 @@ enum MetadataKey {
     /// The first byte of the key of an ended value's token. The event's name follows.
     EndedValue = 26,
     /// The highest token of an evicted ended value.
-    CancellationHorizon = 27,
-    /// Disk format 5: the first byte of the key of a command floor. The key of its MQTT client follows.
-    CommandFloor = 28,
-    /// The highest token that an evicted consumer, or command floor, may have passed.
-    ConsumerHorizon = 29,
+    CancellationWatermark = 27,
+    /// Disk format 5: the first byte of the key of a command low watermark. The key of its MQTT client follows.
+    CommandLowWatermark = 28,
+    /// The highest token that an evicted consumer, or command low watermark, may have passed.
+    ConsumerWatermark = 29,
     /// Disk format 5: the first byte of the key of a command's delivery. Its client, topic and token follow.
     CommandDelivery = 60,
     /// The cell knows the deliveries above this token. Absent until it emits a command.
-    DeliveryHorizon = 61,
+    DeliveryWatermark = 61,
     /// The first byte of the key of a consumer. Its `ConsumerKey` follows.
     Consumer = 63,
     /// The first byte of the key of the last dropped command of a name. That name follows.
@@ -109,9 +109,9 @@ enum MetadataKey {
     /// The number of keys of [`Section::Senders`] that are blocks of replies, or belong to the log.
     ReplyBlockCount = 31,
     TransientSenderCount = 32,
-    TransientSenderHorizon = 33,
+    TransientSenderWatermark = 33,
     SessionSenderCount = 34,
-    SessionSenderHorizon = 35,
+    SessionSenderWatermark = 35,
     /// The swarm time, in seconds, before which no plain sender can be evicted.
     NextPlainEvictionTime = 36,
     /// The size of [`Section::Senders`] after its last compaction.
@@ -121,7 +121,7 @@ enum MetadataKey {
     /// The total size of the inbox entries.
     InboxBytes = 39,
     /// The highest version that a send of an evicted source has created.
-    InboxHorizon = 40,
+    InboxWatermark = 40,
     /// The generation of the restore that imported the cell.
     ImportGeneration = 41,
     /// The latest backup for which the cell has taken its snapshot.
@@ -198,7 +198,7 @@ impl<'a> Transaction<'a> {
             detected_cycles: Vec::new(),
             finished_calls: Vec::new(),
         };
-        transaction.cell.apply_calendar_floor();
+        transaction.cell.apply_calendar_bound();
         transaction
     }
 }

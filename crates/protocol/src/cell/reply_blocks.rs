@@ -3,7 +3,7 @@
 //!
 //! # Invariant
 //!
-//! Every applied sequence above the floor is in the entry's replies, in one of its blocks, or in
+//! Every applied sequence above the low watermark is in the entry's replies, in one of its blocks, or in
 //! its ranges.
 
 use bytes::Bytes;
@@ -199,7 +199,7 @@ impl Transaction<'_> {
             let newer_bytes = entry.blocks.body_bytes.saturating_sub(header.body_bytes);
             newer_count + entry.replies.len() >= limits.reply_count
                 || newer_bytes as usize > limits.reply_bytes
-                || (has_retry_window && Some(header.highest_sequence) <= entry.floor)
+                || (has_retry_window && Some(header.highest_sequence) <= entry.low_watermark)
         });
     }
 
@@ -218,7 +218,7 @@ impl Transaction<'_> {
                 if !is_obsolete(header, entry) {
                     return;
                 }
-                if Some(header.highest_sequence) > entry.floor {
+                if Some(header.highest_sequence) > entry.low_watermark {
                     entry.add_applied_sequences(Block::decode_stored(bytes).list_sequences().rev());
                 }
                 entry.blocks.body_bytes = entry.blocks.body_bytes.saturating_sub(header.body_bytes);

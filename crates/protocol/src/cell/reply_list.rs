@@ -157,9 +157,9 @@ impl ReplyList {
         self.encoded_replies.extend(later_replies);
     }
 
-    pub fn remove_sequences_through(&mut self, floor: u64) {
-        if self.summary.sequence_bounds.is_some_and(|(lowest, _)| lowest <= floor) {
-            self.retain_replies(|_, reply| reply.sequence > floor);
+    pub fn remove_sequences_through(&mut self, low_watermark: u64) {
+        if self.summary.sequence_bounds.is_some_and(|(lowest, _)| lowest <= low_watermark) {
+            self.retain_replies(|_, reply| reply.sequence > low_watermark);
         }
     }
 

@@ -18,7 +18,7 @@ use cellswarm_types::{
 };
 
 use super::backup_snapshot::is_snapshot_key;
-use super::calendar::is_floor_key;
+use super::calendar::is_calendar_bound_key;
 use super::events::buffer::{EVENTS, LOGS};
 use super::events::consumers::is_consumer_key;
 use super::outbox::{OutboxContent, OutboxEntry};
@@ -77,7 +77,7 @@ impl Transaction<'_> {
             for (key, entry) in imported[section].iter() {
                 // The epochs of another swarm's calendar and connections are unrelated to this one's.
                 if !is_snapshot_key(section, key)
-                    && !is_floor_key(section, key)
+                    && !is_calendar_bound_key(section, key)
                     && !is_consumer_key(section, key)
                 {
                     self.cell.set(section, key, Some(Bytes::copy_from_slice(entry)));
@@ -130,7 +130,8 @@ impl Transaction<'_> {
                 _ => self.cell.set(Section::Senders, key, Some(entry.encode())),
             }
         }
-        let class_keys = [Transient, Session].map(|class| [class.count_key(), class.horizon_key()]);
+        let class_keys =
+            [Transient, Session].map(|class| [class.count_key(), class.watermark_key()]);
         let time_keys =
             [MetadataKey::Time, MetadataKey::NextPlainEvictionTime, MetadataKey::CompactionTime];
         for key in class_keys.into_iter().flatten().chain(time_keys) {

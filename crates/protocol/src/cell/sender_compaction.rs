@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! An eviction raises the horizon of the sender's class above all its messages, so that their
-//! retries are refused. Only a plain sender has no horizon; it stays for [`PLAIN_IDLE_TIMEOUT_S`].
+//! An eviction raises the watermark of the sender's class above all its messages, so that their
+//! retries are refused. Only a plain sender has no watermark; it stays for [`PLAIN_IDLE_TIMEOUT_S`].
 
 use std::cmp::Reverse;
 
@@ -48,10 +48,10 @@ pub(super) fn list_sender_entries(senders: &Table) -> impl Iterator<Item = (&[u8
     senders.iter().filter(|(key, _)| !is_block_key(key))
 }
 
-/// Senders that share a limit and a horizon. Plain senders belong to no class.
+/// Senders that share a limit and a watermark. Plain senders belong to no class.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum EvictionClass {
-    /// Clients that state `since`. Their horizon is a version; the others' is a time.
+    /// Clients that state `since`. Their watermark is a version; the others' is a time.
     ShortLived,
     /// Nodes and connections.
     Transient,
@@ -77,11 +77,11 @@ impl EvictionClass {
         }
     }
 
-    pub fn horizon_key(self) -> MetadataKey {
+    pub fn watermark_key(self) -> MetadataKey {
         match self {
             Self::ShortLived => MetadataKey::EvictedThrough,
-            Self::Transient => MetadataKey::TransientSenderHorizon,
-            Self::Session => MetadataKey::SessionSenderHorizon,
+            Self::Transient => MetadataKey::TransientSenderWatermark,
+            Self::Session => MetadataKey::SessionSenderWatermark,
         }
     }
 
@@ -93,8 +93,8 @@ impl EvictionClass {
         if self == Self::Transient { 600 } else { u64::MAX }
     }
 
-    /// Returns the lowest horizon that refuses every message of `entry`.
-    pub fn get_horizon_after(self, entry: &SenderEntry) -> u64 {
+    /// Returns the lowest watermark that refuses every message of `entry`.
+    pub fn get_watermark_after(self, entry: &SenderEntry) -> u64 {
         match self {
             Self::ShortLived => entry.last_version,
             Self::Transient | Self::Session => entry.activity.time_s.saturating_add(1),
@@ -217,7 +217,7 @@ impl Transaction<'_> {
         // A quarter is evicted at once, so that the cost is amortized.
         let is_over_limit = self.count_senders(class) > class.max_count();
         let max_count = if is_over_limit { class.max_count() * 3 / 4 } else { class.max_count() };
-        let (mut count, mut horizon) = (0, self.cell.get_metadata::<u64>(class.horizon_key()));
+        let (mut count, mut watermark) = (0, self.cell.get_metadata::<u64>(class.watermark_key()));
         entries.retain_mut(|(key, _, entry)| {
             if EvictionClass::from_entry(key, entry) != Some(class) {
                 return true;
@@ -227,14 +227,14 @@ impl Transaction<'_> {
             if is_retained {
                 count += 1;
             } else {
-                horizon = horizon.max(class.get_horizon_after(entry));
+                watermark = watermark.max(class.get_watermark_after(entry));
                 self.remove_sender(key, entry);
             }
             is_retained
         });
         self.cell.set_metadata(class.count_key(), count);
-        if !is_mutation_active("evict_without_horizon") {
-            self.cell.set_metadata(class.horizon_key(), horizon);
+        if !is_mutation_active("evict_without_watermark") {
+            self.cell.set_metadata(class.watermark_key(), watermark);
         }
     }
 
@@ -257,7 +257,7 @@ impl Transaction<'_> {
             let recent_replies = entry.list_recent_replies(now_s);
             let recent_count =
                 recent_replies.filter(|reply| reply.version >= min_recent_version).count();
-            // A logged message is recent too, so the floor must not pass a delayed one before it.
+            // A logged message is recent too, so the low watermark must not pass a delayed one before it.
             let slot =
                 self.find_slot_of_key(key).filter(|_| !is_mutation_active("drop_logged_ranges"));
             let logged_count = slot.map_or(0, |slot| record_counts[usize::from(slot)]);

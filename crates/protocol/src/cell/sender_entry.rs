@@ -1,5 +1,5 @@
 //! What a cell knows of one sender: its latest replies, the [blocks](super::reply_blocks) of earlier
-//! ones, ranges of still older applied sequences, and a floor.
+//! ones, ranges of still older applied sequences, and a low watermark.
 
 use bytes::Bytes;
 use cellswarm_types::codec::{DecodeError, decode, decode_next, encode_into};
@@ -48,11 +48,11 @@ pub(super) const RECENT_LIMITS: EntryLimits =
 pub(super) struct SenderEntry {
     pub is_short_lived: bool,
     /// Messages with a lower `since` or `issued_at_s` may belong to an evicted entry of this sender.
-    pub horizon: Version,
+    pub eviction_watermark: Version,
     /// Inclusive, ascending ranges of the applied sequences whose replies are gone.
     applied: Ranges,
     /// Nothing is known about the sequences at or below this one.
-    pub floor: Option<u64>,
+    pub low_watermark: Option<u64>,
     pub last_version: Version,
     pub replies: ReplyList,
     /// Disk formats 1 and 2 lack it.
@@ -90,13 +90,14 @@ impl Activity {
 
 impl SenderEntry {
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (is_short_lived, horizon, applied, floor, last_version) = decode_next(&mut bytes)?;
+        let (is_short_lived, eviction_watermark, applied, low_watermark, last_version) =
+            decode_next(&mut bytes)?;
         let replies = ReplyList::decode_next(&mut bytes)?;
         let mut entry = Self {
             is_short_lived,
-            horizon,
+            eviction_watermark,
             applied,
-            floor,
+            low_watermark,
             last_version,
             replies,
             ..Self::default()
@@ -133,7 +134,13 @@ impl SenderEntry {
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(64 + self.replies.count_encoded_bytes());
         encode_into(
-            &(self.is_short_lived, self.horizon, &self.applied, self.floor, self.last_version),
+            &(
+                self.is_short_lived,
+                self.eviction_watermark,
+                &self.applied,
+                self.low_watermark,
+                self.last_version,
+            ),
             &mut bytes,
         );
         self.replies.encode_into(&mut bytes);
@@ -146,7 +153,7 @@ impl SenderEntry {
 
     /// True if the message `sequence` can no longer take effect. It ignores the blocks.
     pub fn is_settled(&self, sequence: u64) -> bool {
-        self.floor.is_some_and(|floor| sequence <= floor)
+        self.low_watermark.is_some_and(|low_watermark| sequence <= low_watermark)
             || self.is_in_applied_range(sequence)
             || self.replies.contains_sequence(sequence)
     }
@@ -166,7 +173,7 @@ impl SenderEntry {
             .get_highest_sequence()
             .into_iter()
             .chain(self.applied.last().map(|range| range.1))
-            .chain(self.floor)
+            .chain(self.low_watermark)
             .fold(self.blocks.highest_sequence, u64::max)
     }
 
@@ -189,7 +196,7 @@ impl SenderEntry {
             Ok(body) => (None, &body[..]),
             Err(error) => (Some(error.code), error.message.as_bytes()),
         };
-        self.raise_floor(id.sequence, id.retry_window);
+        self.raise_low_watermark(id.sequence, id.retry_window);
         let sequence = id.sequence;
         self.replies.push_reply(StoredReply { sequence, version, payload_hash, error_code, body });
         self.activity = self.activity.advance_time(time_s);
@@ -217,23 +224,24 @@ impl SenderEntry {
         version: Version,
         time_s: u64,
     ) {
-        self.raise_floor(sequence, retry_window);
+        self.raise_low_watermark(sequence, retry_window);
         insert_sequence(&mut self.applied, sequence);
         self.limit_ranges(if retry_window.is_some() { &WINDOWED_LIMITS } else { &DEFAULT_LIMITS });
         (self.activity, self.last_version) = (self.activity.advance_time(time_s), version);
     }
 
-    fn raise_floor(&mut self, sequence: u64, retry_window: Option<u64>) {
-        let floor = retry_window.and_then(|window| sequence.saturating_sub(window).checked_sub(1));
-        if let Some(floor) = floor.filter(|_| floor > self.floor) {
-            self.floor = Some(floor);
-            self.applied.retain(|&mut (_, end)| end > floor);
-            self.replies.remove_sequences_through(floor);
+    fn raise_low_watermark(&mut self, sequence: u64, retry_window: Option<u64>) {
+        let low_watermark =
+            retry_window.and_then(|window| sequence.saturating_sub(window).checked_sub(1));
+        if let Some(low_watermark) = low_watermark.filter(|_| low_watermark > self.low_watermark) {
+            self.low_watermark = Some(low_watermark);
+            self.applied.retain(|&mut (_, end)| end > low_watermark);
+            self.replies.remove_sequences_through(low_watermark);
         }
     }
 
     pub fn add_applied_sequences(&mut self, sequences: impl Iterator<Item = u64>) {
-        for sequence in sequences.filter(|&sequence| Some(sequence) > self.floor) {
+        for sequence in sequences.filter(|&sequence| Some(sequence) > self.low_watermark) {
             insert_sequence(&mut self.applied, sequence);
         }
     }
@@ -253,7 +261,7 @@ impl SenderEntry {
         limits.reply_count.min(count - excess_count)
     }
 
-    /// Turns the oldest replies into ranges, and the lowest ranges into the floor.
+    /// Turns the oldest replies into ranges, and the lowest ranges into the low watermark.
     pub fn shrink(&mut self, limits: &EntryLimits, min_reply_count: usize) {
         let retained_count = self.count_replies_within(limits).max(min_reply_count);
         self.drop_oldest_replies(self.replies.len() - retained_count);
@@ -276,8 +284,9 @@ impl SenderEntry {
 
     fn limit_ranges(&mut self, limits: &EntryLimits) {
         let excess_count = self.applied.len().saturating_sub(limits.range_count);
-        self.floor =
-            self.floor.max(self.applied.drain(..excess_count).next_back().map(|range| range.1));
+        self.low_watermark = self
+            .low_watermark
+            .max(self.applied.drain(..excess_count).next_back().map(|range| range.1));
     }
 }
 

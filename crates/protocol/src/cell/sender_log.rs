@@ -377,7 +377,7 @@ impl Transaction<'_> {
         if let Some(sender) = slot.sender
             && let Some(cached) = self.load_sender_entry(sender)
             && let keeps_reply = (record.version == cached.entry.last_version
-                || (has_window && Some(sequence) > cached.entry.floor))
+                || (has_window && Some(sequence) > cached.entry.low_watermark))
             && (keeps_reply
                 || cached.first_unstored_version.is_some_and(|first| first <= record.version))
             && !is_mutation_active("expire_unstored_records")

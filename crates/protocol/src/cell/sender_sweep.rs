@@ -59,10 +59,11 @@ impl Transaction<'_> {
             })
             .collect();
         for (key, mut entry) in idle_entries {
-            let horizon =
-                class.get_horizon_after(&entry).max(self.cell.get_metadata(class.horizon_key()));
-            if !is_mutation_active("sweep_without_horizon") {
-                self.cell.set_metadata(class.horizon_key(), horizon);
+            let watermark = class
+                .get_watermark_after(&entry)
+                .max(self.cell.get_metadata(class.watermark_key()));
+            if !is_mutation_active("sweep_without_watermark") {
+                self.cell.set_metadata(class.watermark_key(), watermark);
             }
             self.adjust_count(class.count_key(), -1);
             self.remove_sender(&key, &mut entry);

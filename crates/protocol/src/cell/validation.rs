@@ -53,23 +53,23 @@ fn is_valid_entry(section: Section, key: &[u8], entry: &[u8], version: Version) 
             if is_any_of(&[
                 LastDroppedEvent,
                 LastDroppedLog,
-                CancellationHorizon,
-                ConsumerHorizon,
-                DeliveryHorizon,
+                CancellationWatermark,
+                ConsumerWatermark,
+                DeliveryWatermark,
             ]) || key.starts_with(&[EndedValue as u8]) =>
         {
             decode::<FencingToken>(entry).is_ok()
         }
-        Section::Metadata if is_any_of(&[Format3CalendarFloor]) => {
+        Section::Metadata if is_any_of(&[Format3CalendarBound]) => {
             decode::<(u64, u64)>(entry).is_ok()
         }
-        Section::Metadata if is_any_of(&[CalendarFloor]) => {
-            decode::<super::calendar::CalendarFloor>(entry).is_ok()
+        Section::Metadata if is_any_of(&[CalendarBound]) => {
+            decode::<super::calendar::CalendarBound>(entry).is_ok()
         }
         Section::Metadata if key.starts_with(&[InboxEntry as u8]) => {
             super::inbox::InboxEntry::decode_untrusted(entry).is_ok()
         }
-        Section::Metadata if key.starts_with(&[CommandFloor as u8]) => {
+        Section::Metadata if key.starts_with(&[CommandLowWatermark as u8]) => {
             decode::<FencingToken>(entry).is_ok()
         }
         Section::Metadata if key.starts_with(&[Consumer as u8]) => {

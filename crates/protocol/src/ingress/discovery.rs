@@ -151,7 +151,7 @@ impl Ingress {
                     context,
                     replicas,
                     counter,
-                    Creation { config, floor: None },
+                    Creation { config, calendar_bound: None },
                 );
             }
             Operation::Register { name: name.clone(), config }
@@ -246,7 +246,7 @@ impl Ingress {
         context: &mut Context,
         replicas: &ReplicaTable,
         counter: u64,
-        Creation { config, floor }: Creation,
+        Creation { config, calendar_bound }: Creation,
     ) {
         let Some(pending) = self.pending.get(&counter) else { return };
         if self.get_config(replicas, pending.cell).is_some_and(|known| known.epoch > config.epoch) {
@@ -259,12 +259,13 @@ impl Ingress {
                 Message::Create {
                     name: pending.submission.request.cell.clone(),
                     config: config.clone(),
-                    floor,
+                    calendar_bound,
                 },
             );
         }
         let cell = pending.cell;
-        let creation = config.is_initial().then(|| Creation { config: config.clone(), floor });
+        let creation =
+            config.is_initial().then(|| Creation { config: config.clone(), calendar_bound });
         self.pending.entry(counter).and_modify(|pending| pending.creation = creation.map(Box::new));
         self.learn_location(context, replicas, cell, config);
         self.restart_routing(context, replicas, counter);
@@ -280,9 +281,9 @@ impl Ingress {
     ) {
         let Some(pending) = self.pending.get_mut(&counter) else { return };
         let Some(creation) = pending.creation.take() else { return };
-        let (Creation { config, floor }, name) =
+        let (Creation { config, calendar_bound }, name) =
             (*creation, pending.submission.request.cell.clone());
-        context.send(member, Message::Create { name, config, floor });
+        context.send(member, Message::Create { name, config, calendar_bound });
         self.resend_request(context, replicas, counter);
     }
 

@@ -25,7 +25,7 @@ pub(crate) use prefetch::{MAX_PREFETCHED_CELLS, PrefetchDepth};
 use rustc_hash::FxHashMap;
 
 use crate::batching::{CellPrefix, Subject};
-use crate::cell::calendar::InitialFloor;
+use crate::cell::calendar::InitialCalendarBound;
 use crate::context::Context;
 use crate::host::Host;
 use crate::inbound_request::InboundRequest;
@@ -407,9 +407,10 @@ impl ReplicaTable {
         context: &mut Context,
         name: CellName,
         config: Config,
-        floor: Option<InitialFloor>,
+        calendar_bound: Option<InitialCalendarBound>,
     ) {
-        let (cell, value) = (name.id(), floor.map(InitialFloor::create_value).unwrap_or_default());
+        let (cell, value) =
+            (name.id(), calendar_bound.map(InitialCalendarBound::create_value).unwrap_or_default());
         let accepted = ValueId { ballot: Ballot::ZERO, version: config.epoch };
         let header = RecordHeader {
             name,

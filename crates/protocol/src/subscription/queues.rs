@@ -74,7 +74,7 @@ impl QueuedBatch {
             current_values,
             ended_values,
             expired_commands,
-            cancellation_horizon,
+            cancellation_watermark,
             gap,
             deleted_events,
             last_commands,
@@ -100,7 +100,7 @@ impl QueuedBatch {
                 .cloned()
                 .collect(),
             expired_commands: expired_commands.clone(),
-            cancellation_horizon: *cancellation_horizon,
+            cancellation_watermark: *cancellation_watermark,
             gap: *gap,
             deleted_events: deleted_events.clone(),
             last_commands: select_events(last_commands),

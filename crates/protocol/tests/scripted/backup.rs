@@ -40,8 +40,9 @@ fn sender_entry_of_disk_format_3_keeps_its_replies_through_a_message_and_a_resto
     let replies = Vec::from_iter((0..90u64).map(|sequence| {
         (sequence, sequence + 1, payload_hash, None::<ErrorCode>, sequence.to_string())
     }));
-    let (ranges, floor, activity) = (Vec::<(u64, u64)>::new(), None::<u64>, ([90u16, 0], 1u64));
-    let entry = codec::encode(&(false, 0u64, ranges, floor, 90u64, replies, activity));
+    let (ranges, low_watermark, activity) =
+        (Vec::<(u64, u64)>::new(), None::<u64>, ([90u16, 0], 1u64));
+    let entry = codec::encode(&(false, 0u64, ranges, low_watermark, 90u64, replies, activity));
     let mut value = Value::default();
     value[Section::Senders].set(&1000u64.to_le_bytes(), Some(entry.into()));
 

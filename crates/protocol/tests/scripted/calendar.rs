@@ -37,7 +37,7 @@ fn reads_of_the_time_share_one_write_per_lease() {
 }
 
 #[test]
-fn host_with_an_earlier_epoch_keeps_the_floor_of_a_later_one() {
+fn host_with_an_earlier_epoch_keeps_the_bound_of_a_later_one() {
     let cluster = &mut ScriptedCluster::with_active_host();
     let previous_ms = fail_host_after_step(cluster);
     assert!(read_time(cluster, "append") >= previous_ms);

@@ -107,7 +107,7 @@ fn dropped_commands_of_many_names_share_one_record() {
 }
 
 #[test]
-fn full_table_evicts_idle_consumers_and_raises_the_horizon() {
+fn full_table_evicts_idle_consumers_and_raises_the_watermark() {
     let mut cluster = ScriptedCluster::with_active_host();
     emit_commands(&mut cluster, "dose", 1);
     let first = access_consumer(&mut cluster, 0, 1, CLAIM);
@@ -115,7 +115,9 @@ fn full_table_evicts_idle_consumers_and_raises_the_horizon() {
         assert!(access_consumer(&mut cluster, key, 1, CLAIM).consumer.is_some());
     }
     let token = first.commands[0].token;
-    assert!(first.horizon < token && access_consumer(&mut cluster, 4000, 1, CLAIM).horizon < token);
+    assert!(
+        first.watermark < token && access_consumer(&mut cluster, 4000, 1, CLAIM).watermark < token
+    );
     assert_eq!(access_consumer(&mut cluster, 0, 1, create_update(u64::MAX, token)).consumer, None);
-    assert!(access_consumer(&mut cluster, 0, 2, CLAIM).horizon >= token);
+    assert!(access_consumer(&mut cluster, 0, 2, CLAIM).watermark >= token);
 }

@@ -389,7 +389,7 @@ fn read_reports_the_token_of_an_evicted_cancellation() {
     emit(&mut cluster, create_command("pump", "5 ml")).unwrap();
     for run_index in 0..4 {
         assert_eq!(
-            read_batch(&mut cluster, EventPosition::Now).cancellation_horizon,
+            read_batch(&mut cluster, EventPosition::Now).cancellation_watermark,
             FencingToken::default()
         );
         let names = (0..128).map(|index| format!("job-{run_index}-{index}"));
@@ -398,5 +398,5 @@ fn read_reports_the_token_of_an_evicted_cancellation() {
     }
     let batch = read_batch(&mut cluster, EventPosition::Now);
     assert!(batch.ended_values.iter().all(|value| value.name != "pump"));
-    assert_eq!(batch.cancellation_horizon, FencingToken { version, index: 0 });
+    assert_eq!(batch.cancellation_watermark, FencingToken { version, index: 0 });
 }

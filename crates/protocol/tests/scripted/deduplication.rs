@@ -223,8 +223,8 @@ fn idle_connections_are_evicted_and_their_messages_are_not_applied_twice() {
 
 #[test]
 #[should_panic(expected = "SequenceExpired")]
-fn eviction_without_a_horizon_is_caught() {
-    cellswarm_types::mutation::set_active_mutation(Some("evict_without_horizon"));
+fn eviction_without_a_watermark_is_caught() {
+    cellswarm_types::mutation::set_active_mutation(Some("evict_without_watermark"));
     idle_connections_are_evicted_and_their_messages_are_not_applied_twice();
 }
 

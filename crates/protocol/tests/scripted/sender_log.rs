@@ -359,7 +359,7 @@ fn departed_connections_are_evicted_without_a_large_delta_and_do_not_run_twice()
         }
         model.advance_time(1);
     }
-    // Without their second IDs, only the connections' entries or the horizon recognize these.
+    // Without their second IDs, only the connections' entries or the watermark recognize these.
     let requests = model.messages[..400].iter().map(|message| message.request.clone());
     let requests = Vec::from_iter(requests.map(|request| Request { original_id: None, ..request }));
     for result in model.execute_requests(&requests) {
@@ -369,9 +369,9 @@ fn departed_connections_are_evicted_without_a_large_delta_and_do_not_run_twice()
 
 #[test]
 #[cfg(debug_assertions)]
-fn gradual_eviction_without_a_horizon_is_caught() {
+fn gradual_eviction_without_a_watermark_is_caught() {
     let scenario = departed_connections_are_evicted_without_a_large_delta_and_do_not_run_twice;
-    assert_caught_mutation((scenario, "sweep_without_horizon", "ran twice"));
+    assert_caught_mutation((scenario, "sweep_without_watermark", "ran twice"));
 }
 
 #[test]

@@ -129,7 +129,7 @@ fn source_is_not_evicted_before_it_has_removed_its_send() {
 
 #[test]
 fn delayed_copy_from_an_evicted_source_has_no_effect() {
-    assert_only_mutation_fails("ignore_inbox_horizon", || {
+    assert_only_mutation_fails("ignore_inbox_watermark", || {
         let cluster = &mut create_cluster();
         let mut first_copy = None;
         cluster.set_filter(move |from, _, message| match (from, message) {

@@ -240,7 +240,7 @@ fn step_that_a_read_has_seen_survives_an_immediate_power_loss() {
     }
 }
 
-/// A cell's own floor does not order the times that different cells read.
+/// A cell's own lower bound does not order the times that different cells read.
 #[test]
 pub fn node_time_is_monotonic_across_an_outage_of_unknown_length() {
     for seed in 0..10 {

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Each command of the last [`COMMAND_RETENTION_MS`] is stored, or is covered by a record of a dropped
-//! command. An evicted consumer raises the horizon of new ones, so that its successor repeats nothing.
+//! command. An evicted consumer raises the watermark of new ones, so that its successor repeats nothing.
 
 use std::collections::BTreeMap;
 
@@ -66,10 +66,10 @@ impl EventStore<'_, '_> {
         let mut reply = ConsumerReply::default();
         if let Some(key) = &request.key {
             let consumer = self.change_consumer(key, request)?;
-            let horizon = consumer.as_ref().map(|consumer| consumer.horizon);
+            let watermark = consumer.as_ref().map(|consumer| consumer.watermark);
             // A recovery may have discarded later updates.
-            reply.horizon = horizon
-                .unwrap_or_else(|| self.cell.get_metadata(MetadataKey::ConsumerHorizon))
+            reply.watermark = watermark
+                .unwrap_or_else(|| self.cell.get_metadata(MetadataKey::ConsumerWatermark))
                 .max(self.get_generation_fencing_token());
             let is_update = matches!(request.change, ConsumerChange::Update { .. });
             (reply.legacy_log, reply.consumer) =
@@ -93,7 +93,8 @@ impl EventStore<'_, '_> {
             let values = current.map(|Event { name, token, .. }| EndedValue { name, token });
             let values = values.chain(self.list_ended_values());
             reply.last_values = values.filter(|value| value.token > after.max(cursor)).collect();
-            reply.cancellation_horizon = self.cell.get_metadata(MetadataKey::CancellationHorizon);
+            reply.cancellation_watermark =
+                self.cell.get_metadata(MetadataKey::CancellationWatermark);
         }
         Ok(reply)
     }
@@ -119,7 +120,7 @@ impl EventStore<'_, '_> {
             self.cell.value[Section::Metadata].get(&entry_key).map(decode_entry);
         let initial = Consumer {
             owner: request.owner,
-            horizon: self.cell.get_metadata(MetadataKey::ConsumerHorizon),
+            watermark: self.cell.get_metadata(MetadataKey::ConsumerWatermark),
             update_time: self.cell.time,
             update_version: self.cell.new_version,
             ..Consumer::default()
@@ -149,8 +150,8 @@ impl EventStore<'_, '_> {
         for (_, key) in &consumers[..EVICTION_COUNT] {
             self.cell.set(Section::Metadata, key, None);
         }
-        let horizon = FencingToken::at_end_of(consumers[EVICTION_COUNT - 1].0);
-        self.cell.set_metadata(MetadataKey::ConsumerHorizon, horizon);
+        let watermark = FencingToken::at_end_of(consumers[EVICTION_COUNT - 1].0);
+        self.cell.set_metadata(MetadataKey::ConsumerWatermark, watermark);
     }
 
     /// False for a command that is too old, or that another swarm has emitted before a restore.

@@ -101,9 +101,9 @@ impl EventStore<'_, '_> {
             self.cell.set(Section::Metadata, &build_ended_value_key(&oldest.name), None);
             // No reader could tell any more whether it has cancelled them.
             self.drop_events_before(&EVENTS, oldest.token);
-            let horizon =
-                oldest.token.max(self.cell.get_metadata(MetadataKey::CancellationHorizon));
-            self.cell.set_metadata(MetadataKey::CancellationHorizon, horizon);
+            let watermark =
+                oldest.token.max(self.cell.get_metadata(MetadataKey::CancellationWatermark));
+            self.cell.set_metadata(MetadataKey::CancellationWatermark, watermark);
         }
     }
 

@@ -1,10 +1,10 @@
-//! Reads the delivery logs and command floors of disk format 5, until consumers replace them.
+//! Reads the delivery logs and command low watermarks of disk format 5, until consumers replace them.
 
 use cellswarm_types::{CommandDelivery, ConsumerKey, DeliveryLog, FencingToken, Section};
 
 use crate::cell::{EventStore, MetadataKey, decode_entry};
 
-const HORIZON_KEY: [u8; 1] = [MetadataKey::DeliveryHorizon as u8];
+const WATERMARK_KEY: [u8; 1] = [MetadataKey::DeliveryWatermark as u8];
 
 fn build_key(kind: MetadataKey, key: &ConsumerKey) -> Vec<u8> {
     [&[kind as u8], &key[..]].concat()
@@ -13,20 +13,21 @@ fn build_key(kind: MetadataKey, key: &ConsumerKey) -> Vec<u8> {
 impl EventStore<'_, '_> {
     /// Call it for each new command. Disk format 4 has sent the earlier ones without a trace in the cell.
     pub(super) fn start_delivery_logs(&mut self, command: FencingToken) {
-        if self.cell.value[Section::Metadata].get(&HORIZON_KEY).is_none() {
-            let horizon = FencingToken::at_end_of(command.version.saturating_sub(1));
-            self.cell.put_encoded(Section::Metadata, &HORIZON_KEY, &horizon);
+        if self.cell.value[Section::Metadata].get(&WATERMARK_KEY).is_none() {
+            let watermark = FencingToken::at_end_of(command.version.saturating_sub(1));
+            self.cell.put_encoded(Section::Metadata, &WATERMARK_KEY, &watermark);
         }
     }
 
     pub(super) fn read_delivery_log(&self, key: &ConsumerKey) -> DeliveryLog {
         let metadata = &self.cell.value[Section::Metadata];
         let prefix = build_key(MetadataKey::CommandDelivery, key);
-        let floor = metadata.get(&build_key(MetadataKey::CommandFloor, key));
-        let horizon = metadata.get(&HORIZON_KEY);
+        let low_watermark = metadata.get(&build_key(MetadataKey::CommandLowWatermark, key));
+        let watermark = metadata.get(&WATERMARK_KEY);
         DeliveryLog {
-            floor: floor.map(decode_entry).unwrap_or_default(),
-            horizon: horizon.map_or(FencingToken::at_end_of(self.cell.base_version), decode_entry),
+            low_watermark: low_watermark.map(decode_entry).unwrap_or_default(),
+            watermark: watermark
+                .map_or(FencingToken::at_end_of(self.cell.base_version), decode_entry),
             deliveries: metadata
                 .scan_prefix(&prefix)
                 .map(|(_, entry)| decode_entry(entry))

@@ -140,7 +140,7 @@ impl EventStore<'_, '_> {
                 current_values: includes_current_values.then(|| self.list_current_values()),
                 ended_values: ended_values.collect(),
                 expired_commands,
-                cancellation_horizon: self.cell.get_metadata(MetadataKey::CancellationHorizon),
+                cancellation_watermark: self.cell.get_metadata(MetadataKey::CancellationWatermark),
                 gap,
                 deleted_events: match (stream, start, gap) {
                     (EventStream::Events, EventPosition::Since(time), Some(gap)) => {
