@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. A cycle is refused or named in a warning before the first change. Computed names are still missed.
+Fixed.
 
 ## Found by
 
@@ -18,24 +18,23 @@ Types were deployed in the order of their names.
 
 ## Fix
 
-A type follows each type whose name and new method are in its module. A cycle needs one catalog change for several
-types, which the API lacks.
+`apply` stages each module with its own request, and then deploys all types and canaries in one catalog change. A send carries the catalog's
+revision, so its destination runs the new code too. A staged module is an entry of the catalog, which keeps it from being collected.
 
-A tester of this fix showed that a module's own method of the same name counted as a send. Its definition no longer
-counts. Another tester showed that mere substrings made a false cycle, in which the first type by name went first.
+Three earlier fixes searched the modules for names, and each failed a tester's case:
 
-The evidence now has three ranks: consecutive arguments such as `"pump/a", "flush"`, both string literals anywhere, and substrings. Dependencies are
-accepted from the strongest, unless they close a cycle. Those of a new type come last, because it has no cells that could send. If one of the first rank
-remains, `apply` refuses the file. For a weaker one it warns, since a Wasm module has only substrings, and many are accidental.
+1. A type followed each type whose name and new method were in its module. A module's own method of that name counted as a send.
+2. Without the definitions, mere substrings made a false cycle, in which the first type by name went first.
+3. Three ranks of evidence ordered the types, and a certain cycle was refused. No search finds a computed name, and canaries were never ordered.
 
-No search can find a computed name, which may come from a payload.
+Two other forms of one change were rejected on paper. One request with all modules would have to spread 200 of them within one timeout.
+A receipt that the client carries between the requests would let it claim that a module is durable.
 
 ## Cost
 
-A file with a cycle needs two steps, or `--force`.
+One further catalog change per `apply`. An interrupted one leaves up to two staged modules per type, until a staging an hour later.
 
 ## Test
 
-`test_apply_deploys_a_new_method_before_the_type_that_sends_to_it`, `test_apply_ranks_a_send_above_other_mentions`,
-`test_apply_refuses_mutually_dependent_types`, `test_apply_starts_a_cycle_with_its_new_type` and
-`test_known_issue_apply_misses_a_send_to_a_computed_name` in `tests/regressions/test_operations.py`.
+`test_apply_deploys_types_that_send_to_each_other`, `test_interrupted_apply_deploys_all_types_or_none` and
+`test_one_refused_deployment_prevents_the_others` in `tests/regressions/test_operations.py`. They replace the six tests of the order.

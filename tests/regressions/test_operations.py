@@ -20,7 +20,6 @@ from urllib.parse import urlsplit
 import pytest
 from dev_cluster import BINARY
 from fault_swarm import get_node_flag
-from known_issues import check_known_issue, known_issue
 from support import pause_nodes, stop_process, wait_until
 
 FARM_SOURCE = """export const readOnly = ["getCounts"];
@@ -395,19 +394,6 @@ def test_node_loads_new_code_while_its_module_file_hangs(start_swarm):
         assert fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the node did not open it"
 
 
-def test_apply_deploys_a_new_method_before_the_type_that_sends_to_it(swarm, tmp_path):
-    swarm.deploy_source("valve", "export default { close() {} };")
-    source = 'export default { openValve(cell) { cell.send("valve/a", "openValve"); } };'
-    (tmp_path / "bed.ts").write_text(source)
-    (tmp_path / "valve.ts").write_text('export default { close: () => "bed", openValve() {} };')
-    path = tmp_path / "site.toml"
-    path.write_text('[routes]\n[types]\nbed = "bed.ts"\nvalve = "valve.ts"\n')
-    with spawn_command(swarm, "apply", path, stdout=subprocess.PIPE, text=True) as process:
-        output, _ = process.communicate()
-        assert process.returncode == 0
-    assert output.index("type valve") < output.index("type bed")
-
-
 def test_allows_the_origin_of_a_dashboard_that_was_opened_by_a_tls_name(start_swarm):
     address = urlsplit(start_swarm("--tls-name=farm.example").nodes[0]["url"])
     for name, is_allowed in [("farm.example", True), ("other.example", False)]:
@@ -418,81 +404,69 @@ def test_allows_the_origin_of_a_dashboard_that_was_opened_by_a_tls_name(start_sw
             assert (header == origin) == is_allowed
 
 
-def write_site_file(swarm, directory, methods_by_type, deployed_types=("bed", "valve")):
-    """Deploys `deployed_types` with only the method `dose`. Returns the path of a site file."""
+def write_mutual_senders(swarm, directory, deployed_types, is_canary=False):
+    """Returns a site file whose two types send to each other's new method by a computed name."""
     for name in deployed_types:
         swarm.deploy_source(name, "export default { dose() {} };")
-    for name, methods in methods_by_type.items():
-        (directory / f"{name}.ts").write_text(f"export default {{ {methods} }};")
+    lines = [] if is_canary else ["[routes]", "[types]"]
+    for name, other_name in [("bed", "valve"), ("valve", "bed")]:
+        (directory / f"{name}.ts").write_text(
+            f"""export default {{
+              dose(cell) {{ cell.send("{other_name}/a", "RECEIVE".toLowerCase()); }},
+              receive(cell) {{ cell.state.put("count", (cell.state.get("count") ?? 0) + 1); }},
+              getCount: (cell) => cell.state.get("count") ?? 0,
+            }};"""
+        )
+        canary = f'[canaries.{name}]\nmodule = "{name}.ts"\ncells = ["{name}/a"]'
+        lines.append(canary if is_canary else f'{name} = "{name}.ts"')
     path = directory / "site.toml"
-    types = "".join(f'{name} = "{name}.ts"\n' for name in sorted(methods_by_type))
-    path.write_text(f"[routes]\n[types]\n{types}")
+    path.write_text("\n".join(lines))
     return path
 
 
-def build_mutual_sends(method_expression):
-    return {
-        name: f'receive() {{}}, dose(cell) {{ cell.send("{other_name}/a", {method_expression}); }}'
-        for name, other_name in [("bed", "valve"), ("valve", "bed")]
-    }
+@pytest.mark.parametrize("deployed_types", [["bed", "valve"], ["bed"], ["valve"], []])
+def test_apply_deploys_types_that_send_to_each_other(swarm, tmp_path, deployed_types):
+    swarm.run_command("apply", write_mutual_senders(swarm, tmp_path, deployed_types))
+    for name, other_name in [("bed", "valve"), ("valve", "bed")]:
+        swarm.call_method(f"{name}/a", "dose")
+        wait_until(lambda cell=f"{other_name}/a": swarm.call_method(cell, "getCount") == 1)
 
 
-def list_changed_types(report):
-    subjects = [change["subject"].split() for change in report["changes"] if change["new"]]
-    return [name for kind, name in subjects if kind == "type"]
+@pytest.mark.parametrize("is_canary", [False, True])
+@pytest.mark.parametrize("request_start", [b"PUT /v1/types/valve/staged", b"PUT /v1/types?"])
+def test_interrupted_apply_deploys_all_types_or_none(swarm, tmp_path, request_start, is_canary):
+    def list_statuses():
+        paths = ["/v1/cells/bed/a/receive", "/v1/cells/valve/a/receive"]
+        return [swarm.send_request("POST", path, headers=LONG_TIMEOUT)[0] for path in paths]
 
-
-@pytest.mark.parametrize(("source", "destination"), [("bed", "valve"), ("valve", "bed")])
-def test_apply_ranks_a_send_above_other_mentions(swarm, tmp_path, source, destination):
-    methods = {
-        source: f"dose() {{}}, flush(cell, id) {{ cell.send(`{destination}/${{id}}`, 'flush'); }}",
-        destination: f'dose() {{}}, flush(cell) {{ cell.emit("flush", "{source}/a"); }}',
-    }
-    report = swarm.run_command("apply", write_site_file(swarm, tmp_path, methods))
-    assert list_changed_types(report) == [destination, source]
-
-
-def test_apply_refuses_mutually_dependent_types(swarm, tmp_path):
-    path = write_site_file(swarm, tmp_path, build_mutual_sends('"receive"'))
-    for command in ["apply --dry-run", "apply"]:
-        with pytest.raises(RuntimeError, match="apply the new methods first"):
-            swarm.run_command(command, path)
-    assert sorted(list_changed_types(swarm.run_command("apply --force", path))) == ["bed", "valve"]
-
-
-@pytest.mark.parametrize("order", [["bed", "valve"], ["valve", "bed"]])
-def test_apply_starts_a_cycle_with_its_new_type(swarm, tmp_path, order):
-    path = write_site_file(swarm, tmp_path, build_mutual_sends('"receive"'), order[1:])
-    assert list_changed_types(swarm.run_command("apply", path)) == order
-
-
-def test_apply_deploys_the_caller_of_a_new_type_after_its_cycle(swarm, tmp_path):
-    methods = {
-        "bed": 'dose(cell) { cell.send("mixer/a", "request"); }',
-        "mixer": 'request(cell) { cell.send("valve/a", "flush"); }, confirm() {}',
-        "valve": 'dose() {}, flush(cell) { cell.send("mixer/a", "confirm"); }',
-    }
-    path = write_site_file(swarm, tmp_path, methods, ["bed", "valve"])
-    assert list_changed_types(swarm.run_command("apply", path)) == ["mixer", "valve", "bed"]
-
-
-@known_issue("apply finds only the names that a module contains")
-def test_known_issue_apply_misses_a_send_to_a_computed_name(swarm, tmp_path):
-    path = write_site_file(swarm, tmp_path, build_mutual_sends('"RECEIVE".toLowerCase()'))
-    with run_truncating_proxy(swarm, b"PUT /v1/types/valve?") as (url, has_truncated):
+    path = write_mutual_senders(swarm, tmp_path, ["bed", "valve"], is_canary)
+    with run_truncating_proxy(swarm, request_start) as (url, has_truncated):
         command = [BINARY, "apply", path, "--url", url, "--token", swarm.token, "--timeout=60"]
         with subprocess.Popen(command) as process:
             try:
-                wait_until(lambda: has_truncated() or process.poll() == 0)
+                wait_until(has_truncated)
             finally:
                 process.kill()
-    # Only the new `bed` has `receive`, and it sends to that of `valve`.
-    statuses = [
-        swarm.send_request("POST", f"/v1/cells/{name}/a/receive", headers=LONG_TIMEOUT)[0]
-        for name in ["bed", "valve"]
-    ]
-    assert statuses in ([200, 200], [200, 404])
-    check_known_issue(statuses == [200, 200], "bed sends to a method that valve lacks")
+    assert list_statuses() == [404, 404]
+    swarm.run_command("apply", path)
+    assert list_statuses() == [200, 200]
+
+
+def test_one_refused_deployment_prevents_the_others(swarm):
+    def stage_source(name, source):
+        path = f"/v1/types/{name}/staged"
+        _, staged = swarm.send_request("PUT", path, source.encode(), LONG_TIMEOUT)
+        return {"type": name, "module_hash": staged["module_hash"]}
+
+    swarm.deploy_source("valve", "export default { close() {} };")
+    source = "export default { flush() {} };"
+    body = json.dumps({"deployments": [stage_source(name, source) for name in ["bed", "valve"]]})
+    headers = {**LONG_TIMEOUT, "Content-Type": "application/json"}
+    status, error = swarm.send_request("PUT", "/v1/types", body.encode(), headers)
+    assert (status, error["error"]) == (409, "conflict")
+    assert swarm.send_request("GET", "/v1/types/bed/deployments")[0] == 404
+    status, deployments = swarm.send_request("PUT", "/v1/types?force=true", body.encode(), headers)
+    assert (status, [info["deployment"] for info in deployments]) == (200, [1, 2])
 
 
 def test_backup_starts_through_another_node_if_the_first_fails(swarm, tmp_path):

@@ -73,6 +73,26 @@ pub struct DeploymentList {
     pub deployments: Vec<DeploymentInfo>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StagedDeployment {
+    #[serde(rename = "type")]
+    pub type_name: String,
+    /// The hash of a module that is staged for the type.
+    pub module_hash: String,
+    /// `{"cells": [PATTERN], "percent": N}` makes it a canary.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub canary: Option<CanarySelector>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StagedDeploymentList {
+    /// A type's deployment to all cells ends its canary, so it must precede a new one.
+    pub deployments: Vec<StagedDeployment>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RollbackRequest {

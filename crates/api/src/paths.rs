@@ -38,6 +38,7 @@ pub const ERRORS: &str = "/v1/errors";
 /// `GET` with [`crate::CellStateQuery`] returns [`crate::QueryPage`].
 pub const STATE: &str = "/v1/state";
 /// `GET` returns [`crate::TypeList`].
+/// `PUT` with [`crate::StagedDeploymentList`] returns a list of [`crate::DeploymentInfo`].
 pub const TYPES: &str = "/v1/types";
 /// `PUT` deploys the body and returns [`crate::DeploymentInfo`].
 /// `DELETE` removes the type and returns [`crate::RemovedType`].
@@ -46,6 +47,8 @@ pub const TYPE: &str = "/v1/types/{type}";
 pub const TYPE_DEPLOYMENTS: &str = "/v1/types/{type}/deployments";
 /// `PUT` and `DELETE` make only the checks of [`TYPE`]. `PUT` returns a list of [`crate::MethodInfo`].
 pub const TYPE_DRY_RUN: &str = "/v1/types/{type}/dry-run";
+/// `PUT` stores a module for a `PUT` to [`TYPES`], and returns [`crate::DeploymentInfo`].
+pub const TYPE_STAGED: &str = "/v1/types/{type}/staged";
 /// `POST` with [`crate::RollbackRequest`] returns [`crate::DeploymentInfo`].
 pub const TYPE_ROLLBACK: &str = "/v1/types/{type}/rollback";
 /// `PUT` deploys a module to the cells of a [`crate::CanaryQuery`], and `DELETE` rolls it back.

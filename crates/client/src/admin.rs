@@ -374,7 +374,7 @@ impl Client {
 }
 
 /// Returns the path and query of [`Client::deploy_canary`].
-pub fn format_canary_path(type_name: &str, selector: &CanarySelector, is_forced: bool) -> String {
+fn format_canary_path(type_name: &str, selector: &CanarySelector, is_forced: bool) -> String {
     let mut pairs =
         vec![("percent", selector.percent.to_string()), ("force", is_forced.to_string())];
     pairs.extend(selector.cells.iter().map(|pattern| ("cells", pattern.to_string())));

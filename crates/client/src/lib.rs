@@ -36,7 +36,7 @@ mod subscription;
 
 mod tls;
 
-pub use admin::{append_query, format_canary_path};
+pub use admin::append_query;
 pub use cellswarm_api as api;
 pub use cellswarm_types::{CellError, CellName, CellPattern, ErrorCode, FencingToken};
 pub use client::{Client, ClientStatistics};

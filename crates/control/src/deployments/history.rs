@@ -83,7 +83,7 @@ impl History {
         Self { type_name: type_name.to_owned(), deployments }
     }
 
-    fn get_stable(&self) -> Option<&DeploymentInfo> {
+    pub(super) fn get_stable(&self) -> Option<&DeploymentInfo> {
         self.deployments.iter().rfind(|deployment| deployment.canary.is_none())
     }
 

@@ -6,6 +6,7 @@
 
 mod history;
 pub(crate) mod removal;
+mod staging;
 mod status;
 
 use std::sync::Arc;
@@ -80,6 +81,17 @@ fn edit_history(
         history.check_candidate(&candidate)?;
     }
     history.deploy_candidate(entries, candidate)
+}
+
+fn log_deployment(deployed: &DeploymentInfo) {
+    let action = if deployed.deployment == 0 { "staged" } else { "deployed" };
+    tracing::info!(
+        type_name = deployed.type_name,
+        deployment = deployed.deployment,
+        module = deployed.module_hash,
+        canary = deployed.canary.as_ref().map(tracing::field::display),
+        "{action} a type"
+    );
 }
 
 /// Returns a deployment of the module of `earlier` to all cells.
@@ -261,7 +273,7 @@ impl DeploymentService {
         self.commit_history_edit(&edit, deadline).await
     }
 
-    /// Spreads and stores `module`, and then commits `edit`, which deploys it. The module is not
+    /// Spreads and stores `module`, and then commits `edit`, which deploys or stages it. The module is not
     /// stored again while `receipt` holds.
     pub(crate) async fn commit_deployment(
         &self,
@@ -297,13 +309,7 @@ impl DeploymentService {
         deadline: Deadline,
     ) -> Result<DeploymentInfo, CellError> {
         let deployed = self.catalog.update_catalog(deadline, edit).await?.value;
-        tracing::info!(
-            type_name = deployed.type_name,
-            deployment = deployed.deployment,
-            module = deployed.module_hash,
-            canary = deployed.canary.as_ref().map(tracing::field::display),
-            "deployed a type"
-        );
+        log_deployment(&deployed);
         Ok(deployed)
     }
 

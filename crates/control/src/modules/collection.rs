@@ -54,7 +54,8 @@ impl CatalogEntries {
     fn list_module_hashes(&self) -> BTreeSet<String> {
         let deployments = self.scan_prefix::<DeploymentInfo>(DEPLOYMENT_PREFIX);
         let removals = self.scan_prefix::<Vec<String>>(PENDING_REMOVAL_PREFIX);
-        let hashes = deployments.map(|(_, deployment)| deployment.module_hash);
+        let modules = deployments.map(|(_, info)| info).chain(self.list_staged_modules());
+        let hashes = modules.map(|info| info.module_hash);
         hashes.chain(removals.flat_map(|(_, hashes)| hashes)).collect()
     }
 }
@@ -149,6 +150,8 @@ impl ModuleStore {
             let previous = history.iter().filter(|info| info.canary.is_none()).nth_back(1);
             retained.extend(previous.map(ModuleId::from_deployment));
         }
+        let staged = catalog.entries.list_staged_modules();
+        retained.extend(staged.map(|info| ModuleId::from_deployment(&info)));
         retained.extend(self.list_pending_modules(&retained));
         if let Err(error) = self.files.remove_modules_except(retained).await {
             tracing::debug!(%error, "cannot remove unused modules");

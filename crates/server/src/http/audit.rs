@@ -40,6 +40,8 @@ const ACTION_NAMES: &[(&str, &str, &str)] = &[
     (paths::VALUE_STATE, "restore cell", ""),
     (paths::CLIENT, "", "client delete"),
     (paths::TYPE, "deploy", "deployment remove"),
+    (paths::TYPE_STAGED, "deployment stage", ""),
+    (paths::TYPES, "deploy", ""),
     (paths::TYPE_ROLLBACK, "deployment rollback", ""),
     (paths::TYPE_CANARY, "deploy canary", "deployment rollback"),
     (paths::TYPE_PROMOTION, "deployment promote", ""),

@@ -4,18 +4,20 @@ use axum::Json;
 use axum::extract::{FromRequest, Request};
 use cellswarm_api::{
     CanaryQuery, DeploymentInfo, DeploymentList, DryRunQuery, ForceQuery, MethodInfo,
-    PromotionRequest, RemovedType, RollbackRequest, Scope, TypeList, TypeStatus, paths,
+    PromotionRequest, RemovedType, RollbackRequest, Scope, StagedDeploymentList, TypeList,
+    TypeStatus, paths,
 };
 use cellswarm_control::estimate_deployment_bytes;
 use cellswarm_engine::MAX_MODULE_BYTES;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, Caller, JsonBody, LimitedBody, PathSegment, QueryString};
+use crate::http::{ApiResult, AuditNote, Caller, JsonBody, LimitedBody, PathSegment, QueryString};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
-        .routes(routes!(list_types))
+        .routes(routes!(list_types, deploy_staged_modules))
+        .routes(routes!(stage_module))
         .routes(routes!(deploy_type, remove_type))
         .routes(routes!(check_deployment, check_type_removal))
         .routes(routes!(list_deployments))
@@ -55,6 +57,38 @@ async fn deploy_type(
             .deploy_module(&type_name, body.bytes, None, force, caller.deadline)
             .await?,
     ))
+}
+
+/// Stores a module for `PUT /v1/types`, for at least an hour. No cell runs it yet, and its number is 0.
+#[utoipa::path(put, path = paths::TYPE_STAGED,
+    request_body(content_type = "application/octet-stream", description = "The module."),
+    responses((status = OK, body = DeploymentInfo)))]
+async fn stage_module(
+    caller: Caller,
+    PathSegment(type_name): PathSegment,
+    request: Request,
+) -> ApiResult<Json<DeploymentInfo>> {
+    let control = caller.authorize(Scope::Deploy, Some(&type_name))?;
+    let body = LimitedBody::<MAX_MODULE_BYTES>::from_request(request, &caller.state).await?;
+    Ok(Json(control.deployments.stage_module(&type_name, body.bytes, caller.deadline).await?))
+}
+
+/// Deploys staged modules in one step: all of them, or none. Other types stay as they are.
+#[utoipa::path(put, path = paths::TYPES, params(ForceQuery), request_body = StagedDeploymentList,
+    responses((status = OK, body = Vec<DeploymentInfo>)))]
+async fn deploy_staged_modules(
+    caller: Caller,
+    audit_note: AuditNote,
+    QueryString(ForceQuery { force }): QueryString<ForceQuery>,
+    JsonBody(StagedDeploymentList { deployments }): JsonBody<StagedDeploymentList>,
+) -> ApiResult<Json<Vec<DeploymentInfo>>> {
+    let type_names = Vec::from_iter(deployments.iter().map(|request| request.type_name.as_str()));
+    audit_note.describe_action(&type_names.join(" "), "");
+    let control = caller.authorize(Scope::Deploy, None)?;
+    for type_name in type_names {
+        caller.authorize(Scope::Deploy, Some(type_name))?;
+    }
+    Ok(Json(control.deployments.deploy_staged_modules(&deployments, force, caller.deadline).await?))
 }
 
 /// Removes a type. It is a `conflict` while the type has cells or routes, and may be repeated.

@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
-use cellswarm_api::{DeploymentInfo, MethodInfo, TypeList};
-use cellswarm_client::{Client, Method, format_canary_path};
+use cellswarm_api::{DeploymentInfo, MethodInfo, StagedDeployment, TypeList};
+use cellswarm_client::{Client, Method};
 use cellswarm_control::{ModuleId, check_replacement};
 use cellswarm_types::{CanarySelector, CellPattern};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
-use super::changes::{Change, Plan};
+use super::changes::{Change, Plan, Upload};
 use super::site_file::SiteFile;
 use crate::commands::deploy::print_payload_warnings;
 
@@ -99,8 +99,10 @@ impl Plan {
                 print_payload_warnings(name, &methods);
             }
             self.add_methods(name, methods);
-            let (path, body) = (format_canary_path(name, &selector, force), Some(module.clone()));
-            self.changes.push(Change { new, path, body, ..create_removal(name, old, force) });
+            let (type_name, canary) = (name.clone(), Some(selector));
+            let deployment = StagedDeployment { type_name, module_hash: hash, canary };
+            self.uploads.push(Upload { deployment, module: module.clone() });
+            self.changes.push(Change { new, ..create_removal(name, old, force) });
         }
         for old in remaining {
             let name = &old.type_name;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use cellswarm_api::paths::{self, format_path};
 use cellswarm_api::{
     DeploymentInfo, MethodInfo, Route, RouteList, RuleList, SinkCheck, SinkInfo, SinkList,
-    TimeStatus,
+    StagedDeployment, TimeStatus,
 };
 use cellswarm_client::{Client, Method};
 use cellswarm_control::estimate_deployment_bytes;
@@ -24,7 +24,6 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::deployment_order::{Dependency, Deployment, Evidence, order_deployments};
 use super::site_file::SiteFile;
 use crate::commands::deploy::print_payload_warnings;
 use crate::commands::list_all_cells;
@@ -57,7 +56,7 @@ impl fmt::Display for Change {
 }
 
 impl Change {
-    /// All changes of routes, or of placement rules, share one request, which makes them atomic.
+    /// All changes of routes, of placement rules, or of modules share one request, which makes them atomic.
     pub fn has_same_request(&self, other: &Self) -> bool {
         self.path == other.path
     }
@@ -72,10 +71,25 @@ impl Change {
     }
 }
 
+pub(super) struct Upload {
+    pub deployment: StagedDeployment,
+    pub module: Bytes,
+}
+
+impl Upload {
+    /// Returns the subject of its [`Change`].
+    fn format_subject(&self) -> String {
+        let kind = if self.deployment.canary.is_some() { "canary" } else { "type" };
+        format!("{kind} {}", self.deployment.type_name)
+    }
+}
+
 #[derive(Default)]
 pub struct Plan {
     /// In an order in which no route names a missing type or method.
     pub changes: Vec<Change>,
+    /// The modules of the new deployments and canaries.
+    pub(super) uploads: Vec<Upload>,
     /// The types that the file lacks, but that have cells.
     pub kept_types: Vec<String>,
     /// The methods of each type that exists after the changes.
@@ -91,11 +105,11 @@ impl Plan {
         plan.compare_time_zone(client, file).await?;
         let deployed = client.list_types().await?;
         let type_removals = plan.compare_types(client, file, &deployed.types, force).await?;
-        plan.sort_deployments(force)?;
         plan.compare_canaries(client, file, &deployed, force).await?;
         plan.compare_routes(client, file).await?;
         plan.compare_placement_rules(client, file, force).await?;
         plan.changes.retain(|change| change.old != change.new);
+        plan.combine_deployments(force);
         let sink_removals = plan.compare_sinks(client, file).await?;
         plan.check_catalog_space(client, file).await?;
         plan.changes.extend(type_removals.into_iter().chain(sink_removals));
@@ -144,37 +158,28 @@ impl Plan {
         Ok(())
     }
 
-    /// Moves each deployment behind those that add a method to which it may send. Unless `force` is
-    /// set, fails if that order certainly does not exist.
-    fn sort_deployments(&mut self, force: bool) -> Result<()> {
-        let deployments = Vec::from_iter(self.changes.iter().filter_map(|change| {
-            let type_name = change.subject.strip_prefix("type ")?;
-            Some(Deployment {
-                type_name,
-                module: change.body.as_deref()?,
-                methods: &self.methods_by_type[type_name],
-                old_methods: self.old_methods_by_type.get(type_name).map(Vec::as_slice),
-            })
-        }));
-        let (keys, violations) = order_deployments(&deployments);
-        for Dependency { source_index, destination_index, method, evidence } in violations {
-            let [source, destination] =
-                [source_index, destination_index].map(|index| deployments[index].type_name);
-            let message = format!(
-                "types {source} and {destination} name each other's new methods, directly or through \
-                 other types, so a send from {source} to method {method:?} of {destination} fails \
-                 between their deployments"
-            );
-            ensure!(
-                force || evidence < Evidence::ConsecutiveArguments,
-                "{message}; apply the new methods first and the sends afterwards, or pass --force"
-            );
-            eprintln!("warning: {message}");
+    /// Makes one request of all deployments, so that no type sends to a method that another lacks.
+    fn combine_deployments(&mut self, force: bool) {
+        self.uploads.retain(|upload| {
+            self.changes.iter().any(|change| change.subject == upload.format_subject())
+        });
+        let deployments = Vec::from_iter(self.uploads.iter().map(|upload| &upload.deployment));
+        let body = Bytes::from(json!({"deployments": deployments}).to_string());
+        for change in &mut self.changes {
+            if self.uploads.iter().any(|upload| upload.format_subject() == change.subject) {
+                change.path = format!("{}?force={force}", paths::TYPES);
+                change.body = Some(body.clone());
+            }
         }
-        let subjects =
-            deployments.iter().map(|deployment| format!("type {}", deployment.type_name));
-        let keys = BTreeMap::from_iter(subjects.zip(keys));
-        self.changes.sort_by_key(|change| keys.get(&change.subject));
+    }
+
+    /// Precedes the changes, and affects no cell.
+    pub async fn stage_modules(&self, client: &Client) -> Result<()> {
+        for Upload { deployment: StagedDeployment { type_name, .. }, module } in &self.uploads {
+            let path = format_path(paths::TYPE_STAGED, &[type_name]);
+            let upload = client.send_bytes::<IgnoredAny>(Method::PUT, &path, module.clone());
+            upload.await.with_context(|| format!("cannot store the module of type {type_name}"))?;
+        }
         Ok(())
     }
 
@@ -200,12 +205,13 @@ impl Plan {
             body: None,
         };
         for (name, module) in types {
-            let (removal, new) = (build_removal(name), json!(hex::encode(digest(&SHA256, module))));
+            let module_hash = hex::encode(digest(&SHA256, module));
+            let (removal, new) = (build_removal(name), json!(module_hash));
             if removal.old == new {
                 continue;
             }
-            let [path, dry_run_path] = [paths::TYPE, paths::TYPE_DRY_RUN]
-                .map(|template| format!("{}?force={force}", format_path(template, &[name])));
+            let dry_run_path =
+                format!("{}?force={force}", format_path(paths::TYPE_DRY_RUN, &[name]));
             let check = client.send_bytes(Method::PUT, &dry_run_path, module.clone());
             let methods: Vec<MethodInfo> =
                 check.await.with_context(|| format!("cannot deploy type {name}"))?;
@@ -216,7 +222,10 @@ impl Plan {
             self.removes_method |=
                 self.methods_by_type.get(name).is_some_and(|old| !old.iter().all(is_kept));
             self.methods_by_type.insert(name.clone(), methods);
-            self.changes.push(Change { new, path, body: Some(module.clone()), ..removal });
+            let deployment =
+                StagedDeployment { type_name: name.clone(), module_hash, canary: None };
+            self.uploads.push(Upload { deployment, module: module.clone() });
+            self.changes.push(Change { new, ..removal });
         }
         let mut removals = Vec::new();
         for name in

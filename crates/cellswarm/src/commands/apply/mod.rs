@@ -2,7 +2,6 @@
 
 mod canaries;
 mod changes;
-mod deployment_order;
 mod site_file;
 mod variables;
 
@@ -35,7 +34,7 @@ pub struct Arguments {
     /// Apply the file to every stored context
     #[arg(long, conflicts_with_all = ["urls", "token"])]
     all_contexts: bool,
-    /// Deploy a module even if it removes a method or lowers stateVersion, or if types send to each other's new methods;
+    /// Deploy a module even if it removes a method or lowers stateVersion;
     /// accept a placement rule as `placement add --force` does
     #[arg(long)]
     force: bool,
@@ -101,9 +100,12 @@ async fn update_swarm(
     force: bool,
     report: &mut SwarmReport,
 ) -> Result<()> {
-    let Plan { changes, kept_types, .. } = Plan::compute(client, file, force).await?;
-    report.kept_types = kept_types;
-    for change in changes {
+    let plan = Plan::compute(client, file, force).await?;
+    report.kept_types.clone_from(&plan.kept_types);
+    if !report.is_dry_run {
+        plan.stage_modules(client).await?;
+    }
+    for change in plan.changes {
         let is_made = report.changes.last().is_some_and(|last| last.has_same_request(&change));
         if !report.is_dry_run && !is_made {
             change.send_request(client).await?;
