@@ -56,5 +56,15 @@ On 300 boards 0.78% were late already, of the permitted 0.8%. Lateness wins, so 
 
 A host handed over all but the busiest of its hot cells after 1.5 s of congestion. The wait protects against cells that move back and forth, but no member accepts a second hot cell, so these cannot. They now move in the first congested pass.
 
-A simulation of that case then showed a worse one. A cell counted as hot if its host *served* it 500 times a second, and as movable if its queue was short. A host that serves four overloading cells 450 times a second each
-found none of either kind, and stayed saturated with every message late. A cell with a backlog and over a sixteenth of the host's messages now counts too, after the 1.5 s. In the simulation the four cells are then on four hosts after 2 to 5.5 s.
+A simulation of that case then showed a worse one. A cell counted as hot if its host *served* it 500 times a second, and as movable if its queue was short. A host that serves four overloading cells less often
+found none of either kind, and stayed saturated. A cell with a backlog and over a sixteenth of the host's messages now counts too, after the 1.5 s.
+
+The simulation sends 800 messages/s to each of four cells of one host for 20 s. The table has the seconds until under 2% are late, as the range of six seeds.
+
+| CPU time of a run | Before | Without the wait | Also with slower cells |
+| --- | --- | --- | --- |
+| 0.4 ms | 2.5 to 6 | 1 to 4 | 1 to 4 |
+| 0.55 ms | 13 to over 20 | 2.5 to over 20 | 2.5 to 7.5 |
+| 0.8 ms | Over 20 | Over 20 | 3 to 7 |
+
+The test's first form, with 0.5 ms, also passed without the second change. It now has 0.8 ms.

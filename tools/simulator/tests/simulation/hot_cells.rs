@@ -10,14 +10,14 @@ use crate::script::*;
 use crate::site::Site;
 
 const HOT_CELL_COUNT: usize = 4;
-/// Messages per second to all hot cells. One host serves about half of them, which is too few for the rate
+/// Messages per second to all hot cells. One host serves about a third of them, which is too few for the rate
 /// of a cell to show that it is hot.
 const RATE: u32 = 3200;
 
 /// Runs the load for `ignored_duration` and 3 s more, and returns the interval of those 3 s.
 fn run_hot_cells(ignored_duration: Duration) -> (Site, Range<Timestamp>) {
     let mut parameters = Site::create_parameters(14);
-    let [datagram, handler_run] = [50, 500].map(Duration::from_micros);
+    let [datagram, handler_run] = [20, 800].map(Duration::from_micros);
     parameters.cpu_costs = CpuCosts { datagram, handler_run, ..CpuCosts::BOARD };
     let mut site = Site::new(parameters, 140);
     let host = site.simulation.list_members(&site.cells[0])[0];
@@ -31,7 +31,7 @@ fn run_hot_cells(ignored_duration: Duration) -> (Site, Range<Timestamp>) {
 
 #[test]
 fn hot_cells_that_saturate_one_host_move_to_other_members() {
-    let (site, interval) = run_hot_cells(8 * SECOND);
+    let (site, interval) = run_hot_cells(10 * SECOND);
     assert_p99_latency(&site.simulation, &interval);
     site.simulation.verify_run();
 }
