@@ -110,17 +110,36 @@ export async function requestJson(path, options) {
   return JSON.parse((await requestText(path, options)).text);
 }
 
-/** Joins the lists `field` of the pages of `path`, until they have at least `maxCount` rows. */
-export async function requestPages(path, parameters, field, maxCount, signal) {
+/** A reviver that keeps the digits of an integer above 2^53. */
+function preserveLargeInteger(_key, value, context) {
+  const isRounded = /^-?\d+$/.test(context?.source) && !Number.isSafeInteger(value);
+  return isRounded ? JSON.rawJSON(context.source) : value;
+}
+
+/**
+ * Joins the lists `field` of the pages of `path`, until they have at least `maxCount` rows. Yields
+ * the result so far after each page; the last one has `isFinal`.
+ */
+export async function* requestPages(path, parameters, field, maxCount, signal) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
   const { unix_ms: time } = await requestJson("/v1/time", { signal });
-  let [pages, rows, hasMore] = [[], [], true];
-  while (hasMore && rows.length < maxCount) {
-    const page = await requestJson(`${path}?${query}`, { signal });
-    [pages, rows, hasMore] = [[...pages, page], rows.concat(page[field]), page.next !== null];
+  let [pages, rows, isFinal] = [[], [], false];
+  while (!isFinal) {
+    const { text } = await requestText(`${path}?${query}`, { signal });
+    const page = JSON.parse(text, preserveLargeInteger);
+    [pages, rows] = [[...pages, page], rows.concat(page[field])];
+    const isTruncated = page.next !== null && rows.length >= maxCount;
+    const isComplete = pages.every((page) => page.is_complete);
+    isFinal = page.next === null || isTruncated;
+    yield { time, pages, rows, isFinal, isTruncated, isComplete };
     query.set("after", page.next);
   }
-  return { time, pages, rows, hasMore, isComplete: pages.every((page) => page.is_complete) };
+}
+
+/** True for TYPE/NAME. With any other text, `formatCellPath` would name another route. */
+export function isCellName(text) {
+  const parts = text.split("/");
+  return parts.length === 2 && parts.every((part) => !["", ".", ".."].includes(part));
 }
 
 export function formatCellPath(cell, ...suffixes) {

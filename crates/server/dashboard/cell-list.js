@@ -1,6 +1,6 @@
 // The page that lists the cells whose names contain a text.
 
-import { formatCellPath, requestJson } from "./api.js";
+import { formatCellPath, isCellName, requestJson } from "./api.js";
 import { compareNames, createCellLink, formatCount, setChildren } from "./dom.js";
 import { renderLongTable, renderStatus } from "./long-table.js";
 
@@ -30,9 +30,7 @@ async function findExactMatches(text, signal) {
   const types = text.includes("/") ? null : (await requestJson("/v1/types", { signal })).types;
   const cells = types?.map(({ type }) => `${type}/${text}`) ?? [text];
   const readCell = (cell) => requestJson(formatCellPath(cell), { signal });
-  const results = await Promise.allSettled(
-    cells.filter((cell) => /^[^/]+\/[^/]+$/.test(cell)).map(readCell),
-  );
+  const results = await Promise.allSettled(cells.filter(isCellName).map(readCell));
   return results.flatMap(({ value }) => (value?.is_deleted === false ? [value.cell] : []));
 }
 
@@ -50,7 +48,7 @@ async function loadNextPage(current, signal) {
 }
 
 /** Returns a function that loads the names and returns the time until its next call. */
-export function openCellList({ search: text }, signal, isRevisit) {
+export function openCellList({ cell, search: text = cell }, signal, isRevisit) {
   if (!isRevisit || search?.text !== text)
     search = { text, names: new Set(), view: {}, hasMore: true };
   const current = search;

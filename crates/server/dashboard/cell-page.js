@@ -118,7 +118,8 @@ function formatEventRow(event, hasNames) {
   const [time, name, payload] = event.time
     ? [formatTime(event.time), createEventName(event), createValue(event.payload)]
     : ["…", "", "Entries that are no longer stored"];
-  return hasNames ? [time, name, payload, describeExpiry(event)] : [time, payload];
+  if (hasNames) return [time, name, payload, describeExpiry(event)];
+  return [event.name.endsWith(";base64") ? `${time} (base64)` : time, payload];
 }
 
 /** Returns a function that shows `stream`, `events` or `logs`, and reconnects it if it has ended. */

@@ -3,11 +3,15 @@
 import { formatCellPath, requestJson } from "./api.js";
 import { createElement, formatTime, getElement, setChildren } from "./dom.js";
 
-const [LEFT, RIGHT_MARGIN, TOP, BOTTOM, HEIGHT] = [56, 8, 10, 200, 222];
+const [LABEL_MARGIN, RIGHT_MARGIN, TOP, BOTTOM, HEIGHT] = [6, 8, 10, 200, 222];
+const DIGIT_WIDTH = 8;
 const REFRESH_INTERVAL_MS = 10_000;
 
-function formatSample(number) {
-  return Number(number.toPrecision(6)).toLocaleString("en", { maximumSignificantDigits: 6 });
+/** The default precision hides only the rounding errors of binary fractions. */
+function formatSample(number, maximumSignificantDigits = 15) {
+  const isExtreme = number !== 0 && Math.abs(Math.log10(Math.abs(number))) > 15;
+  const notation = isExtreme ? "scientific" : "standard";
+  return number.toLocaleString("en", { maximumSignificantDigits, notation });
 }
 
 /** Returns round values that enclose `minimum` and `maximum`. */
@@ -34,7 +38,10 @@ function splitSegments(samples) {
 }
 
 function describeSample({ time_ms, minimum, mean, maximum, count, is_time_verified }) {
-  const [low, middle, high] = [minimum, mean, maximum].map(formatSample);
+  const [low, high] = [formatSample(minimum), formatSample(maximum)];
+  // The mean gets the precision of its bounds, so that it does not appear outside them.
+  const digitCounts = [low, high].map((text) => text.replace(/\D/g, "").length);
+  const middle = formatSample(mean, Math.min(Math.max(6, ...digitCounts), 15));
   const time = formatTime(time_ms) + (is_time_verified ? "" : " (unverified)");
   return `${time}: mean ${middle}, from ${low} to ${high}, n = ${count}`;
 }
@@ -50,8 +57,10 @@ function renderPlot(name, { interval_ms, samples }, endTime) {
     Math.min(...samples.map((sample) => sample.minimum)),
     Math.max(...samples.map((sample) => sample.maximum)),
   );
+  const labelLength = Math.max(...values.map((value) => formatSample(value).length));
+  const left = labelLength * DIGIT_WIDTH + 2 * LABEL_MARGIN;
   const getX = ({ time_ms }) =>
-    LEFT + ((time_ms + interval_ms / 2 - startTime) / duration) * (right - LEFT);
+    left + ((time_ms + interval_ms / 2 - startTime) / duration) * (right - left);
   const getY = (value) =>
     BOTTOM - ((value - values[0]) / (values.at(-1) - values[0])) * (BOTTOM - TOP);
   const formatPoints = (segment, key) =>
@@ -59,8 +68,8 @@ function renderPlot(name, { interval_ms, samples }, endTime) {
   const createLabel = (x, y, anchor, text) =>
     createElement("text", { x, y, "text-anchor": anchor }, text);
   const axes = values.flatMap((value) => [
-    createElement("line", { x1: LEFT, x2: right, y1: getY(value), y2: getY(value) }),
-    createLabel(LEFT - 6, getY(value) + 4, "end", formatSample(value)),
+    createElement("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
+    createLabel(left - LABEL_MARGIN, getY(value) + 4, "end", formatSample(value)),
   ]);
   const shapes = splitSegments(samples).flatMap((segment) => [
     createElement("polygon", {
@@ -76,12 +85,12 @@ function renderPlot(name, { interval_ms, samples }, endTime) {
       "svg",
       { ...attributes, class: "info" },
       ...axes,
-      createLabel(LEFT, HEIGHT - 4, "start", formatTime(startTime)),
+      createLabel(left, HEIGHT - 4, "start", formatTime(startTime)),
       createLabel(right, HEIGHT - 4, "end", "now"),
       ...shapes,
     ),
   );
-  const plot = getElement("history-plot");
+  const plot = getElement("history-plot").firstChild;
   plot.onpointermove = plot.onpointerdown = ({ clientX }) => {
     const x = ((clientX - plot.getBoundingClientRect().left) * width) / plot.clientWidth;
     const getDistance = (sample) => Math.abs(getX(sample) - x);
@@ -100,6 +109,7 @@ export function openHistory(cell, signal) {
   let renderLatest;
   getElement("history").hidden = true;
   setChildren("history-series");
+  clearPlot("Loading…");
 
   async function refreshPlot() {
     const [name, selection] = [seriesField.value, readSelection()];
@@ -111,13 +121,19 @@ export function openHistory(cell, signal) {
     renderLatest = () => renderPlot(name, history, time.unix_ms);
     renderLatest();
   }
-  function showError(error) {
-    if (signal.aborted) return;
+  /** The plot of another cell, series or range must not remain under the new selection. */
+  function clearPlot(text) {
     renderLatest = undefined;
     setChildren("history-plot");
-    setChildren("history-sample", error.message);
+    setChildren("history-sample", text);
   }
-  getElement("history-form").onchange = () => refreshPlot().catch(showError);
+  function showError(error) {
+    if (!signal.aborted) clearPlot(error.message);
+  }
+  getElement("history-form").onchange = () => {
+    clearPlot("Loading…");
+    refreshPlot().catch(showError);
+  };
   addEventListener("resize", () => renderLatest?.(), { signal });
 
   return async () => {

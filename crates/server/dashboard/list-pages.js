@@ -37,31 +37,56 @@ function openList(pageId, intervalMs, refreshList) {
   };
 }
 
+/**
+ * Like `openList`, for the lists that `requestLists` yields. In an outage each page can take its
+ * whole timeout, so the first load renders after every page. `renderList` returns the status.
+ */
+function openPagedList(pageId, intervalMs, requestLists, renderList) {
+  let hasLoaded = false;
+  return openList(pageId, intervalMs, async () => {
+    for await (const list of requestLists()) {
+      if (hasLoaded && !list.isFinal) continue;
+      const [summary, ...warnings] = renderList(list);
+      renderStatus(
+        `${pageId}-status`,
+        summary,
+        !list.isFinal && "Loading more…",
+        ...warnings,
+        !list.isComplete && "The list is incomplete.",
+      );
+    }
+    hasLoaded = true;
+  });
+}
+
 function formatValue({ value, is_omitted }) {
   if (is_omitted) return "(too long or binary; select a field)";
   return typeof value === "number" ? value : JSON.stringify(value);
 }
 
 export function openValuePage({ cells = "", key, field, where }, signal) {
-  const [type, name] = cells.split("/");
+  if (!key) {
+    const hint = "Enter a state key to read it in many cells.";
+    return openList("values", REFRESH_INTERVAL_MS, async () => setChildren("values-status", hint));
+  }
+  const [type, name] = cells.split(/\/(.*)/s);
+  const getSortKey = (row) => (JSON.isRawJSON?.(row.value) ? +row.value.rawJSON : formatValue(row));
   const columns = [
     { title: "Cell", getKey: (row) => row.cell, render: (row) => createCellLink(row.cell) },
-    { title: "Value", getKey: formatValue, render: (row) => createValue(formatValue(row)) },
+    { title: "Value", getKey: getSortKey, render: (row) => createValue(formatValue(row)) },
   ];
   const view = { sortIndex: 0, direction: 1 };
-  return openList("values", REFRESH_INTERVAL_MS, async () => {
-    if (!key) return setChildren("values-status", "Enter a state key to read it in many cells.");
-    const parameters = { type, name, key, field, where, limit: MAX_VALUE_COUNT };
-    const list = await requestPages("/v1/state", parameters, "cells", MAX_VALUE_COUNT, signal);
+  const parameters = { type, name, key, field, where, limit: MAX_VALUE_COUNT };
+  const requestLists = () =>
+    requestPages("/v1/state", parameters, "cells", MAX_VALUE_COUNT, signal);
+  return openPagedList("values", REFRESH_INTERVAL_MS, requestLists, (list) => {
     const unavailableCount = list.pages.reduce((sum, page) => sum + page.unavailable_count, 0);
     renderLongTable("values-table", columns, list.rows, view);
-    renderStatus(
-      "values-status",
+    return [
       `${formatCount(list.rows.length, "matching cell")} at ${formatTime(list.time)}.`,
-      list.hasMore && "More cells match, and these are an arbitrary part. Narrow the filter.",
+      list.isTruncated && "More cells match, and these are an arbitrary part. Narrow the filter.",
       unavailableCount && `${formatCount(unavailableCount, "cell")} did not answer.`,
-      !list.isComplete && "The list is incomplete.",
-    );
+    ];
   });
 }
 
@@ -81,9 +106,9 @@ export function openDevicePage({ search, offline }, signal) {
     { title: "Session", getKey: (row) => (row.is_persistent ? "persistent" : "clean") },
   ];
   const view = {};
-  return openList("devices", DEVICE_REFRESH_INTERVAL_MS, async () => {
-    const parameters = { search, offline };
-    const list = await requestPages("/v1/clients", parameters, "clients", MAX_DEVICE_COUNT, signal);
+  const requestLists = () =>
+    requestPages("/v1/clients", { search, offline }, "clients", MAX_DEVICE_COUNT, signal);
+  return openPagedList("devices", DEVICE_REFRESH_INTERVAL_MS, requestLists, (list) => {
     const offlineCount = list.rows.filter((row) => !row.is_connected).length;
     const nodes = [...new Set(list.pages.flatMap((page) => page.unreachable_nodes))];
     list.rows.sort(
@@ -91,14 +116,12 @@ export function openDevicePage({ search, offline }, signal) {
         left.is_connected - right.is_connected || compareNames(left.client_id, right.client_id),
     );
     renderLongTable("devices-table", columns, list.rows, view);
-    renderStatus(
-      "devices-status",
+    return [
       `${formatCount(list.rows.length, "device")}, ${formatNumber(offlineCount)} offline, ` +
         `at ${formatTime(list.time)}.`,
-      list.hasMore && "More devices match. Narrow the filter.",
-      !list.isComplete && "The list is incomplete.",
+      list.isTruncated && "More devices match. Narrow the filter.",
       nodes.length && `No answer from ${nodes.join(", ")}.`,
-    );
+    ];
   });
 }
 
@@ -120,18 +143,17 @@ export function openAuditPage({ since = "1d", caller, search, cause }, signal) {
     { title: "Cause", getKey: (row) => row.cause_id ?? "" },
   ];
   const view = {};
-  return openList("audit", REFRESH_INTERVAL_MS, async () => {
-    const parameters = { since, caller, search, cause, limit: MAX_ENTRY_COUNT };
-    const list = await requestPages("/v1/audit", parameters, "entries", MAX_ENTRY_COUNT, signal);
+  const parameters = { since, caller, search, cause, limit: MAX_ENTRY_COUNT };
+  const requestLists = () =>
+    requestPages("/v1/audit", parameters, "entries", MAX_ENTRY_COUNT, signal);
+  return openPagedList("audit", REFRESH_INTERVAL_MS, requestLists, (list) => {
     const evictionTime = list.pages[0].evicted_through_ms;
     renderLongTable("audit-table", columns, list.rows, view);
-    renderStatus(
-      "audit-status",
+    return [
       `${formatCount(list.rows.length, "action")} at ${formatTime(list.time)}.`,
-      list.hasMore && "Older ones may match. Narrow the filter.",
+      list.isTruncated && "Older ones may match. Narrow the filter.",
       evictionTime && `Entries up to ${formatTime(evictionTime)} may have been evicted.`,
-      !list.isComplete && "The list is incomplete.",
-    );
+    ];
   });
 }
 

@@ -1,6 +1,6 @@
 // Chooses the page from the URL fragment, and refreshes it while the tab is visible.
 
-import { TOKEN_KEY, getCurrentOrigin, requestJson, setMembers } from "./api.js";
+import { TOKEN_KEY, getCurrentOrigin, isCellName, requestJson, setMembers } from "./api.js";
 import { clearSearch, openCellList } from "./cell-list.js";
 import { openCellPage } from "./cell-page.js";
 import { getElement, setChildren, setTimeZone } from "./dom.js";
@@ -33,7 +33,7 @@ let nextSiteTime = 0;
 function selectPage(filters) {
   if (sessionStorage.getItem(TOKEN_KEY) === null) return "sign-in";
   if (NAMED_PAGE_IDS.includes(filters.page)) return filters.page;
-  if (filters.cell) return "cell";
+  if (filters.cell) return isCellName(filters.cell) ? "cell" : "cell-list";
   return "search" in filters ? "cell-list" : "overview";
 }
 
@@ -124,9 +124,12 @@ getElement("sign-in").onsubmit = ({ target: form }) => {
   showPage();
 };
 getElement("search").onsubmit = ({ target: form, submitter }) => {
-  const parts = form.cell.value.split("/").map((part) => part.trim());
-  const opensCell = submitter.name === "open" && parts.length === 2 && parts.every(Boolean);
-  const parameters = { [opensCell ? "cell" : "search"]: parts.join("/") };
+  const text = form.cell.value
+    .split("/")
+    .map((part) => part.trim())
+    .join("/");
+  const opensCell = submitter.name === "open" && isCellName(text);
+  const parameters = { [opensCell ? "cell" : "search"]: text };
   // Opening the current cell again would clear its form.
   if (!opensCell || location.hash !== `#${new URLSearchParams(parameters)}`) navigate(parameters);
 };

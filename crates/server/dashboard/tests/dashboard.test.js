@@ -223,6 +223,25 @@ test("a retry after a lost reply and a reload doses once", async () => {
   assert.equal(await client.call("doser/base", "count"), 1);
 });
 
+test("two taps on Retry dose once at every width", async () => {
+  for (const width of [375, 700, 1000, 1280]) {
+    await page.setViewportSize({ width, height: 720 });
+    await openDoser(`doser/retry-${width}`);
+    await page.route("**/dose", dropReply, { times: 1 });
+    await getButton("Send").click();
+    await getButton("Retry").hover();
+    await waitForSeparatePress();
+    const { x, y, width: buttonWidth, height } = await getButton("Retry").boundingBox();
+    const tapRetry = () => page.mouse.click(x + buttonWidth / 2, y + height / 2);
+    await tapRetry();
+    await waitForText("#reply-note", "did not run again");
+    await tapRetry();
+    assert.match(await page.locator("#reply").innerText(), /dose 1/);
+    assert.equal(await client.call(`doser/retry-${width}`, "count"), 1);
+  }
+  await openDoser("doser/base");
+});
+
 test("a name is trimmed, and a late reply stays off another cell's page", async () => {
   const heldRoute = new Promise((resolve) => page.route("**/dose", resolve, { times: 1 }));
   await getButton("Send").click();
@@ -461,6 +480,50 @@ test("the cell page plots a series in the site's time zone", async () => {
   await submitField("Cell", "bed/text");
   await waitForText("#state", MARKUP);
   assert.ok(await page.locator("#history").isHidden());
+});
+
+test("a plot has exact numbers within its bounds, and never those of another cell", async () => {
+  for (const total of [123456789, 123456791]) await client.call("bed/total", "record", total);
+  await submitField("Cell", "bed/total");
+  await page.getByLabel("Range").selectOption("30d");
+  await waitForText("#history-sample", "to 123,456,791");
+  const offsets = await page
+    .locator("#history-plot text")
+    .evaluateAll((labels) => labels.map((label) => label.getBBox().x));
+  assert.ok(Math.min(...offsets) >= 0, `a label starts at ${Math.min(...offsets)}`);
+  const request = page.waitForRequest("**/bed/100/history/ph?*");
+  await page.route("**/bed/100/history/ph?*", () => {}, { times: 1 });
+  await submitField("Cell", "bed/100");
+  await request;
+  assert.doesNotMatch(await page.locator("#history").innerText(), /123,45/);
+});
+
+test("the table of values has exact integers, and shows a page before the next", async () => {
+  await sendRequest("POST", "/v1/cells/kv/exact/put", '{"key":"id","value":9007199254740993}');
+  const openValues = (cells) =>
+    page.goto(new URL(`#page=values&key=id&cells=${cells}`, page.url()).href);
+  await openValues("kv/exact");
+  await waitForText("#values-table", "9007199254740993");
+  await openValues("kv/exact/typo");
+  await waitForText("#values-status", "must be a valid TYPE/NAME");
+  const cells = [{ cell: "bed/first", value: 7 }];
+  const json = { cells, unavailable_count: 3, is_complete: false, next: "9" };
+  await page.route("**/v1/state?*after=9", () => {}, { times: 1 });
+  await page.route("**/v1/state?*10000", (route) => route.fulfill({ json }), { times: 1 });
+  await openValues("bed");
+  await waitForText("#values-status", /1 matching cell.*Loading more.*3 cells did not answer/);
+  await waitForText("#values-table", "bed/first7");
+});
+
+test("a malformed cell name is searched, and a log line in base64 is marked", async () => {
+  for (const name of ["bed/1/state", "bed/..", "../status"]) {
+    await page.goto(new URL(`#cell=${name}`, page.url()).href);
+    await waitForText("body:not(.stale) #cell-list", `"${name}" 0 cells.`);
+  }
+  await client.deployType("modem", 'export default { run(cell) { cell.log("AT\\rOK"); } }');
+  await client.call("modem/a", "run");
+  await submitField("Cell", "modem/a");
+  await waitForText("#logs", "(base64)QVQNT0s=");
 });
 
 test("the devices are listed with the offline ones first", async () => {
