@@ -359,6 +359,22 @@ fn pool_accepts_only_unused_addresses_and_follows_maintenance() {
 
 #[test]
 #[ignore = "requires root or a user namespace; scripts/test runs it"]
+fn a_restart_of_all_nodes_ends_when_the_addresses_have_holders() {
+    let mut site = start_site(3);
+    site.run_command(0, &format!("address add {POOL}")).unwrap();
+    wait_until(|| !has_finding(&site, "unheld_addresses"));
+    let url = format!("https://{}:7401", site.ip_addresses[0]);
+    let script = format!("$CELLSWARM reboot --together --url {url} -- touch restarting");
+    let mut reboot = site.build_script_command(site.operator_index, &script).spawn().unwrap();
+    wait_until(|| site.directory.path().join("restarting").exists());
+    (0..3).for_each(|index| site.kill_board(index));
+    (0..3).for_each(|index| start_board(&mut site, index));
+    assert!(reboot.wait().unwrap().success());
+    assert!(!has_finding(&site, "unheld_addresses"));
+}
+
+#[test]
+#[ignore = "requires root or a user namespace; scripts/test runs it"]
 fn script_processes_inherit_no_capability() {
     let site = start_site(3);
     let read_capabilities = |pid: &str| {

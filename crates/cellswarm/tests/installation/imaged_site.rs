@@ -21,7 +21,7 @@ pub struct ImagedSite {
     pub lan: Lan,
     /// The boards have the lower host indexes.
     pub operator_index: usize,
-    ip_addresses: Vec<Ipv4Addr>,
+    pub ip_addresses: Vec<Ipv4Addr>,
     processes: Vec<Option<Child>>,
     token: String,
     pub directory: TempDir,

@@ -11,9 +11,9 @@ use std::iter::zip;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cellswarm_api::{MemberActivity, MemberInfo};
+use cellswarm_api::{AddressList, MemberActivity, MemberInfo, paths};
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Reboot, Report, has_restarted};
 use crate::commands::upgrade::{read_upgrade_status, start_upgrade};
@@ -22,6 +22,8 @@ use crate::member_probe::{MemberProbe, NodeState};
 
 /// How long the site stays down for the nodes that it can run without.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
+/// An address can have no eligible holder. `doctor` reports that, and the restart has not caused it.
+const ADDRESS_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Node {
@@ -103,8 +105,17 @@ impl Reboot {
             result = self.complete_restart(&mut nodes, &absent) => result?,
             () = all_failed => bail!("the command failed for every node"),
         }
+        _ = timeout(ADDRESS_TIMEOUT, self.wait_for_address_holders()).await;
         report.batches.push(list_names(&batch));
         Ok(report)
+    }
+
+    /// Nodes take the floating addresses shortly after they are ready. Until then no device can connect.
+    async fn wait_for_address_holders(&self) {
+        let is_held = |list: AddressList| list.addresses.iter().all(|item| !item.nodes.is_empty());
+        while !self.swarm.client.get_json(paths::ADDRESSES).await.is_ok_and(is_held) {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn probe_nodes(&self) -> Result<Vec<Node>> {
