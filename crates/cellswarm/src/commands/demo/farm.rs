@@ -15,13 +15,16 @@ use futures_util::future::{join_all, select_all, try_join_all};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::device::DeviceConnection;
+use super::POLL_INTERVAL;
+use super::device::{DeviceConnection, ResponseTimeout};
 use super::relay_check::RelayCommand;
 
 pub const BED_COUNT: usize = 24;
 pub const DOSE_MS: u64 = 1000;
 const MIXING_MS: u64 = 500;
 const READING_INTERVAL: Duration = Duration::from_millis(100);
+/// The readings of each sensor between two faults.
+const HEALTHY_READING_COUNT: u64 = 15;
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// The change of pH from one reading to the next, with the pump off and on.
 const PH_DRIFT: f64 = 0.03;
@@ -114,12 +117,26 @@ impl Farm {
     pub async fn run_sensors(&self) {
         join_all(self.beds.iter().map(async |bed| {
             let node_index = bed.relay_node_index.clone();
-            let mut reading_time = Instant::now();
-            while self.publish_readings(bed, &node_index, &mut reading_time).await.is_err() {
+            let (mut reading_time, timeout) = (Instant::now(), ResponseTimeout::default());
+            while self
+                .publish_readings(bed, &node_index, &timeout, &mut reading_time)
+                .await
+                .is_err()
+            {
                 self.select_next_node(&node_index).await;
             }
         }))
         .await;
+    }
+
+    /// Waits until every sensor has had [`HEALTHY_READING_COUNT`] further readings acknowledged.
+    pub async fn wait_for_readings(&self) {
+        let counts = Vec::from_iter(self.beds.iter().map(|bed| bed.acknowledged_count.get()));
+        for (bed, initial_count) in self.beds.iter().zip(counts) {
+            while bed.acknowledged_count.get() < initial_count + HEALTHY_READING_COUNT {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
     }
 
     pub async fn run_relays(&self) -> Infallible {
@@ -127,8 +144,9 @@ impl Farm {
     }
 
     async fn run_relay(&self, bed: &Bed) -> Infallible {
+        let timeout = ResponseTimeout::default();
         loop {
-            _ = self.record_commands(bed).await;
+            _ = self.record_commands(bed, &timeout).await;
             self.select_next_node(&bed.relay_node_index).await;
         }
     }
@@ -138,10 +156,11 @@ impl Farm {
         &self,
         bed: &Bed,
         node_index: &Cell<usize>,
+        timeout: &ResponseTimeout,
         reading_time: &mut Instant,
     ) -> Result<()> {
         let mut connection =
-            self.connect_device(node_index, format!("sensor-{}", bed.name)).await?;
+            self.connect_device(node_index, format!("sensor-{}", bed.name), timeout).await?;
         loop {
             let sequence = bed.acknowledged_count.get() + 1;
             let topic = format!("farm/{}/ph/{sequence}", bed.name);
@@ -158,9 +177,10 @@ impl Farm {
         }
     }
 
-    async fn record_commands(&self, bed: &Bed) -> Result<Infallible> {
-        let mut connection =
-            self.connect_device(&bed.relay_node_index, format!("relay-{}", bed.name)).await?;
+    async fn record_commands(&self, bed: &Bed, timeout: &ResponseTimeout) -> Result<Infallible> {
+        let mut connection = self
+            .connect_device(&bed.relay_node_index, format!("relay-{}", bed.name), timeout)
+            .await?;
         connection.add_subscription(format!("farm/{}/pump", bed.name)).await?;
         loop {
             // No pump commits the default command, so the check reports a malformed payload.
@@ -176,12 +196,14 @@ impl Farm {
         }
     }
 
-    async fn connect_device(
+    async fn connect_device<'a>(
         &self,
         node_index: &Cell<usize>,
         client_id: String,
-    ) -> Result<DeviceConnection> {
-        DeviceConnection::open(self.addresses[node_index.get()], &self.token, client_id).await
+        timeout: &'a ResponseTimeout,
+    ) -> Result<DeviceConnection<'a>> {
+        DeviceConnection::open(self.addresses[node_index.get()], &self.token, client_id, timeout)
+            .await
     }
 
     async fn select_next_node(&self, node_index: &Cell<usize>) {

@@ -21,14 +21,12 @@ use crate::output::{OutputArguments, print_line};
 
 /// Six power domains of two nodes.
 const NODE_COUNT: usize = 12;
-/// The time without a fault before each fault.
-const HEALTHY_DURATION: Duration = Duration::from_millis(1500);
 /// The time for which a fault lasts after its failover, so that the faulty nodes become stale.
 const FAULT_DURATION: Duration = Duration::from_secs(2);
 const FAILOVER_LIMIT_MS: u128 = 5000;
-/// Above the failover limit, so that a slow failover is measured instead of timing out.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
-const SCENARIO_TIMEOUT: Duration = Duration::from_secs(120);
+/// Far above the failover limit, so that a slow machine gets its measurements and its verification.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const SCENARIO_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -114,7 +112,7 @@ async fn run_farm(output: OutputArguments) -> Result<DemoReport> {
     tokio::select! {
         report = scenario => report,
         never = farm.run_relays() => match never {},
-        () = sleep(SCENARIO_TIMEOUT) => bail!("the farm made no progress within {SCENARIO_TIMEOUT:?}"),
+        () = sleep(SCENARIO_TIMEOUT) => bail!("the demo did not finish within {SCENARIO_TIMEOUT:?}"),
     }
 }
 
@@ -124,13 +122,13 @@ async fn run_stages(
     output: OutputArguments,
 ) -> Result<Vec<Stage>> {
     let mut stages = Vec::new();
-    sleep(HEALTHY_DURATION).await;
+    farm.wait_for_readings().await;
     for (number, fault) in (1..).zip(Fault::ALL) {
         print_progress(output, format!("{number}. {}", fault.get_description()))?;
         let failover = cluster.inject_fault(fault, &farm.beds).await?;
         sleep(FAULT_DURATION).await;
         cluster.restore_nodes(fault, &failover.node_indices).await?;
-        sleep(HEALTHY_DURATION).await;
+        farm.wait_for_readings().await;
         let stage = Stage {
             fault,
             nodes: failover.node_names,
@@ -182,7 +180,9 @@ fn check_report(DemoReport { stages, verification }: &DemoReport) -> Result<()> 
         let worst_ms = failovers.max_ms.max(readings.max_ms);
         ensure!(
             worst_ms <= FAILOVER_LIMIT_MS,
-            "a cell did not answer for {worst_ms} ms in stage {number}; the limit is {FAILOVER_LIMIT_MS} ms"
+            "no reading or command was lost or repeated, but a cell did not answer for {worst_ms} ms in \
+             stage {number}; the limit is {FAILOVER_LIMIT_MS} ms. Check that this machine has enough idle \
+             CPU for {NODE_COUNT} nodes"
         );
     }
     Ok(())
