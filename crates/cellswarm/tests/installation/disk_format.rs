@@ -4,13 +4,17 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
 
+use cellswarm_launcher::ClusterOptions;
+use cellswarm_testbed::create_clock_environment;
 use cellswarm_types::FencingToken;
 use serde_json::Value;
 
 use crate::support::{ADD_ONE, Swarm, assert_contains, check_output, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/installation/fixtures");
+const OUTAGE_SECONDS: i64 = 600;
 
 fn list_replica_ids(list: &Value) -> Vec<&Value> {
     list["members"].as_array().unwrap().iter().map(|member| &member["replica_id"]).collect()
@@ -75,19 +79,32 @@ pub fn extract_fixture(name: &str, directory: &Path) {
     check_output(Command::new("tar").args(["-xf", &archive_path, "-C"]).arg(directory)).unwrap();
 }
 
-pub async fn start_fixture(name: &str) -> Swarm {
+fn apply_fixture(name: &str, options: &mut ClusterOptions) {
+    extract_fixture(name, &options.directory);
+    options.types.clear();
+    for node in &mut options.nodes {
+        node.extra_arguments.push("--copied-data=current".into());
+    }
+}
+
+/// Starts the nodes with wall clocks shortly after the fixture's creation. At the real date, its MQTT
+/// sessions may expire once it is 30 days old.
+pub async fn start_recent_fixture(name: &str) -> Swarm {
     Swarm::start_with_options(3, |options| {
-        extract_fixture(name, &options.directory);
-        options.types.clear();
+        apply_fixture(name, options);
+        let creation_time = options.directory.join("token").metadata().unwrap().modified().unwrap();
+        let [creation_seconds, current_seconds] = [creation_time, SystemTime::now()]
+            .map(|time| time.duration_since(UNIX_EPOCH).unwrap().as_secs() as i64);
+        let offset_seconds = creation_seconds + OUTAGE_SECONDS - current_seconds;
         for node in &mut options.nodes {
-            node.extra_arguments.push("--copied-data=current".into());
+            node.environment.extend(create_clock_environment(offset_seconds));
         }
     })
     .await
 }
 
 async fn verify_fixture(name: &str, cell_count: usize) -> Swarm {
-    let swarm = start_fixture(name).await;
+    let swarm = Swarm::start_with_options(3, |options| apply_fixture(name, options)).await;
     let read_file = |name| std::fs::read_to_string(swarm.directory.path().join(name)).unwrap();
     // A node that failed to read a record would have retired its replica ID.
     let expected_members = serde_json::from_str(&read_file("members.json")).unwrap();

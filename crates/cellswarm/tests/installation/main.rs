@@ -7,6 +7,7 @@ mod discovery;
 mod disk_format;
 mod floating_addresses;
 mod imaged_site;
+mod releases;
 mod stored_events;
 #[expect(dead_code, reason = "the HTTP tests use the other functions")]
 #[path = "../http_api/support.rs"]

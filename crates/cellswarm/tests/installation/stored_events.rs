@@ -4,15 +4,20 @@
 
 use std::process::Command;
 
-use crate::disk_format::{extract_fixture, start_fixture};
+use crate::disk_format::{extract_fixture, start_recent_fixture};
 use crate::support::{Swarm, check_output};
 
-/// Returns the first `count` payloads that `mosquitto_sub` receives with `flags`.
-fn receive_payloads(swarm: &Swarm, token: &str, count: usize, flags: &str) -> String {
+/// Returns the arguments with which a Mosquitto client connects to the first node, and `flags`.
+pub fn build_mqtt_arguments(swarm: &Swarm, token: &str, flags: &str) -> Vec<String> {
     let address = swarm.cluster.nodes[0].mqtt_address();
     let (ip, port) = (address.ip(), address.port());
-    let arguments = format!("-h {ip} -p {port} -u valve -P {token} -W 60 -C {count} {flags}");
-    let output = check_output(Command::new("mosquitto_sub").args(arguments.split(' ')));
+    format!("-h {ip} -p {port} -u valve -P {token} {flags}").split(' ').map(String::from).collect()
+}
+
+/// Returns the first `count` payloads that `mosquitto_sub` receives with `flags`.
+pub fn receive_payloads(swarm: &Swarm, token: &str, count: usize, flags: &str) -> String {
+    let arguments = build_mqtt_arguments(swarm, token, &format!("-W 60 -C {count} {flags}"));
+    let output = check_output(Command::new("mosquitto_sub").args(arguments));
     String::from_utf8(output.unwrap()).unwrap()
 }
 
@@ -32,7 +37,7 @@ fn verify_current_values(swarm: &Swarm) {
 
 #[tokio::test]
 async fn upgrade_keeps_current_values_and_sessions_and_revives_no_value() {
-    let swarm = start_fixture("format-3-events").await;
+    let swarm = start_recent_fixture("format-3-events").await;
     verify_current_values(&swarm);
     let token = std::fs::read_to_string(swarm.directory.path().join("token")).unwrap();
     let flags = "-c -i valve -q 2 -t cells/doser/+/events/valve";
