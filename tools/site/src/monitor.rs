@@ -119,6 +119,22 @@ impl Monitor {
             .collect()
     }
 
+    /// Waits until the boards take less than one cell a second each by hand-overs.
+    pub async fn wait_for_stable_hosts(&self) {
+        let count_handovers = || {
+            let state = self.state.lock();
+            let counts = state.boards.values().map(|board| board.latest.get("handovers_total"));
+            counts.flatten().sum::<f64>() / state.boards.len().max(1) as f64
+        };
+        loop {
+            let initial_count = count_handovers();
+            tokio::time::sleep(2 * self.interval).await;
+            if count_handovers() - initial_count < 2.0 * self.interval.as_secs_f64() {
+                return;
+            }
+        }
+    }
+
     async fn wait_for_sample_time(&self) -> u64 {
         let seconds =
             (to_unix_seconds(SystemTime::now()) + 1).next_multiple_of(self.interval.as_secs());

@@ -36,6 +36,7 @@ use crate::traces::{TraceEvent, build_device_events, compute_thinning_factor, re
 use crate::verdicts::{get_repair_start_seconds, list_verdicts};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const RETURN_TIMEOUT: Duration = Duration::from_secs(180);
 const CRASH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -272,7 +273,12 @@ impl Site<'_> {
             &trace_sender,
         )?;
         let creation_start_time = Instant::now();
+        let is_restart = read_disk_age(paths.data_directory).is_some();
         let disk_age_seconds = self.prepare_cells(&runners, &config, paths.data_directory).await?;
+        if is_restart {
+            self.print_progress("waiting for the cells to return to their hosts");
+            _ = tokio::time::timeout(RETURN_TIMEOUT, monitor.wait_for_stable_hosts()).await;
+        }
         self.print_progress("locating every cell");
         let creation_seconds = creation_start_time.elapsed().as_secs_f64();
         let sweeper = Arc::new(CellSweeper::locate_cells(scenario, layout, &config).await?);
