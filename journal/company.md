@@ -307,3 +307,11 @@ With the bounds, the boards with most devices were the late ones, and 4,700 cell
 An earlier run met 50% steal time from its third reboot on, and answered almost nothing after the ninth. All acknowledged writes were verified in these three, and no node was killed.
 
 Next: let a board that has far more devices than the mean disconnect some, and size the value cache for a successor's share. Neither is built.
+
+## The cascade's causes
+
+Questions for several machines, written before the runs:
+
+1. Does each change below help, on 30 boards, when three builds share the same six VMs at the same time?
+2. Do 96 boards on disks aged for an hour hold two late links and a strip loss?
+3. Do 1,000 boards on 64 VMs hold target A for 20 minutes, and what limits each figure?
