@@ -28,6 +28,11 @@ Replacing a block without the record would have lost its retired IDs, and the re
 | Simulation: connections that end within a backlog of 20 doses | Single attempts within 20 | None in 200 |
 | 15 real nodes, 6 sessions: each dose is resent once in a cut-off zone | A single attempt for a wildcard's first dose, and for the 17th of a named cell | None |
 | Simulation, seeds 0 to 39,999; half with a zone, a fifth with two topics | | No violation |
+| `room_history.py` in one room, seeds 7103, 7112, 7113, 7116 and 7117; it now also requires every dose of a wildcard | [3 missing doses](once-in-order-check.md#histories) in six runs | None in 83,394 executions |
+| The same with roaming devices, seed 7113 | | No violation in 6,138 executions. One device missed 14 doses, with reports that its filters were unconfirmed. |
+| `device_history.py`, seed 7131, with and without the upgrade | | No violation in 21,205 executions |
+
+The real nodes were debug builds on a loaded machine.
 
 ## A command with two topics
 
