@@ -13,22 +13,23 @@
 //! every cell, with or without the client. Otherwise a "start" could run, and its "stop" not.
 
 mod cell_restoration;
+mod restore_state;
+mod resumption;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cellswarm_api::{
-    CellListQuery, DeploymentInfo, Finding, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState,
-    RestoredRollout, RestoredType, Severity, StartedBackup,
+    CellListQuery, DeploymentInfo, MAX_RESTORE_GENERATION, RestoreQuery, RestoreState,
+    RestoredRollout, RestoredType, StartedBackup,
 };
 use cellswarm_types::{
     CellError, CellName, CellResult, DeploymentNumber, ErrorCode, ImportSettings, Operation,
-    SwarmTime, get_generation,
+    get_generation,
 };
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use restore_state::{ImportRecord, create_no_restore_error};
+use resumption::MAX_CONCURRENT_CELLS;
 
 use crate::deployments::History;
 use crate::{
@@ -41,97 +42,6 @@ const RESTORE_KEY: &str = "restore";
 const PENDING_CHECK_KEY: &str = "restore-pending-check";
 /// Must not start with [`RESTORE_KEY`], because it outlives the keys that do.
 const IMPORT_KEY: &str = "imported-backup";
-const MAX_CONCURRENT_CELLS: usize = 32;
-const RESUME_INTERVAL: Duration = Duration::from_secs(1);
-const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
-/// The time that a live member gets to resume the cells before the next one also starts.
-const RESUME_DELAY_PER_MEMBER: Duration = Duration::from_secs(20);
-/// A repeated `restore` reports a finished one for this long. Later it counts as a new restore.
-const OUTCOME_RETENTION_MS: u64 = 60 * 60 * 1000;
-
-/// Exists from the end of the imports until the client has reported their outcome.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct ImportRecord {
-    state: RestoreState,
-    /// True once no cell is suspended.
-    is_resumed: bool,
-    /// When `is_resumed` became true.
-    #[serde(default)]
-    end_time: SwarmTime,
-}
-
-impl ImportRecord {
-    fn is_expired(&self, now: SwarmTime) -> bool {
-        self.is_resumed && now.saturating_sub(self.end_time) > OUTCOME_RETENTION_MS
-    }
-}
-
-fn create_no_restore_error() -> CellError {
-    ErrorCode::Conflict.with_message("no restore is in progress; use `cellswarm restore`")
-}
-
-impl CatalogEntries {
-    /// A resumed restore would replace a changed type under a new deployment number, and the cells
-    /// that it had already imported would run the migration hook again.
-    pub fn require_changeable_types(&self) -> Result<(), CellError> {
-        if self.contains(RESTORE_KEY) {
-            return Err(ErrorCode::Conflict.with_message(
-                "types cannot change while a restore is in progress; if it was interrupted, run \
-                 `cellswarm restore` again",
-            ));
-        }
-        Ok(())
-    }
-
-    /// Returns the state of the restore whose imports have not ended.
-    pub(crate) fn require_open_imports(&self) -> Result<RestoreState, CellError> {
-        let is_open = !self.contains(IMPORT_KEY) && !self.contains(PENDING_CHECK_KEY);
-        self.get(RESTORE_KEY).filter(|_| is_open).ok_or_else(create_no_restore_error)
-    }
-
-    fn find_imported_state(&self, checksum: &str) -> Option<RestoreState> {
-        let ImportRecord { state, .. } = self.get(IMPORT_KEY)?;
-        (state.checksum == checksum).then_some(state)
-    }
-
-    fn get_suspended_import(&self) -> Option<ImportRecord> {
-        self.get(IMPORT_KEY).filter(|record: &ImportRecord| !record.is_resumed)
-    }
-
-    fn end_restore(&mut self, is_resumed: bool, end_time: SwarmTime) {
-        for (key, _) in self.clone().scan_prefix::<serde::de::IgnoredAny>(RESTORE_KEY) {
-            self.remove(key);
-        }
-        if let Some(record) = self.get_suspended_import() {
-            self.insert(IMPORT_KEY, &ImportRecord { is_resumed, end_time, ..record });
-        }
-    }
-}
-
-impl Catalog {
-    pub fn is_restoring(&self) -> bool {
-        self.entries.contains(RESTORE_KEY)
-    }
-
-    pub(crate) fn diagnose_restore(&self) -> Option<Finding> {
-        self.is_restoring().then(|| Finding {
-            severity: Severity::Error,
-            code: "unfinished_restore".into(),
-            message: "A restore is in progress, so every call is refused".into(),
-            remedy: "If it was interrupted, run `cellswarm restore` again with the same file."
-                .into(),
-        })
-    }
-
-    pub fn check_no_restore(&self) -> Result<(), CellError> {
-        if self.is_restoring() {
-            return Err(ErrorCode::Unavailable.with_message(
-                "a restore is in progress; if it was interrupted, run `cellswarm restore` again",
-            ));
-        }
-        Ok(())
-    }
-}
 
 /// Serves the steps of a backup and of a restore.
 pub struct BackupService {
@@ -358,80 +268,6 @@ impl BackupService {
         self.catalog.update_catalog(deadline, remove_record).await.map(drop)
     }
 
-    /// Finishes each restore whose imports have ended, because its client may have stopped with
-    /// only some cells resumed. The live members start in order of name.
-    pub(crate) async fn finish_abandoned_restores(self: Arc<Self>) {
-        let mut catalog = self.catalog.watch_catalog();
-        while catalog.wait_for(|next| next.entries.get_suspended_import().is_some()).await.is_ok() {
-            let start_time = Instant::now();
-            while let Some(record) = self.catalog.get_catalog().entries.get_suspended_import() {
-                let (members, replica) =
-                    (self.swarm.get_members(), self.swarm.node.get_replica_id());
-                let earlier = members.iter().take_while(|member| member.profile.replica != replica);
-                let rank = earlier.filter(|member| member.is_alive()).count() as u32;
-                if start_time.elapsed() >= RESUME_INTERVAL + rank * RESUME_DELAY_PER_MEMBER
-                    && let Err(error) = self.resume_restored_cells(&record).await
-                {
-                    tracing::warn!(%error, "cannot resume the restored cells yet");
-                }
-                sleep(RESUME_INTERVAL).await;
-            }
-        }
-    }
-
-    /// Returns when every cell is resumed, or when the catalog no longer has `record`. Calls are
-    /// admitted after the first pass, so that one unavailable cell does not block the others.
-    async fn resume_restored_cells(&self, record: &ImportRecord) -> Result<(), CellError> {
-        let create_deadline = || Deadline::after(RESUME_TIMEOUT);
-        let has_record =
-            |entries: &CatalogEntries| entries.get(IMPORT_KEY).as_ref() == Some(record);
-        let mut query = CellListQuery { include_deleted: Some(true), ..CellListQuery::default() };
-        let mut failed_cells = Vec::new();
-        loop {
-            let page = self.directory.list_cells(&query, |_| true, create_deadline()).await?;
-            // The cells of a later restore must stay suspended.
-            if !has_record(&self.catalog.refresh_catalog(create_deadline()).await?.entries) {
-                return Ok(());
-            }
-            let cells = page.cells.iter().map(|name| name.parse()).collect::<Result<_, _>>()?;
-            failed_cells.extend(self.resume_cells(cells).await);
-            query.after = page.next;
-            if query.after.is_none() {
-                break;
-            }
-        }
-        while has_record(&self.catalog.get_catalog().entries) {
-            let admit_calls = |entries: &mut CatalogEntries| {
-                if has_record(entries) {
-                    entries.end_restore(
-                        failed_cells.is_empty(),
-                        self.swarm.node.read_clock().swarm_time,
-                    );
-                }
-                Ok(())
-            };
-            if failed_cells.is_empty() || self.catalog.get_catalog().is_restoring() {
-                self.catalog.update_catalog(create_deadline(), admit_calls).await?;
-            }
-            sleep(RESUME_INTERVAL).await;
-            failed_cells = self.resume_cells(failed_cells).await;
-        }
-        Ok(())
-    }
-
-    /// Returns those of `cells` that did not confirm.
-    async fn resume_cells(&self, cells: Vec<CellName>) -> Vec<CellName> {
-        let resume_cell = |cell: CellName| async move {
-            let deadline = Deadline::after(RESUME_TIMEOUT);
-            let result =
-                self.swarm.submit_operation(cell.clone(), Operation::Resume, deadline).await;
-            // The directory can list a cell that was never created.
-            result.is_err_and(|error| error.code != ErrorCode::UnknownCell).then_some(cell)
-        };
-        let results = stream::iter(cells).map(resume_cell).buffer_unordered(MAX_CONCURRENT_CELLS);
-        results.filter_map(std::future::ready).collect().await
-    }
-
     /// Makes the cells that are created later start in the restore's generation.
     async fn raise_restore_generation(&self, deadline: Deadline) -> Result<(), CellError> {
         let catalog = self.catalog.refresh_catalog(deadline).await?;
@@ -530,22 +366,4 @@ fn claim_restore(
         entries.insert(RESTORE_KEY, &state);
     }
     Ok(state)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_outcome_of_a_finished_restore_expires() {
-        let json = r#"{"state":{"checksum":"00","generation":1},"is_resumed":false}"#;
-        let (mut entries, end_time) = (CatalogEntries::default(), 5 * OUTCOME_RETENTION_MS);
-        let record: ImportRecord = serde_json::from_str(json).unwrap();
-        assert!(!record.is_expired(end_time));
-        entries.insert(IMPORT_KEY, &record);
-        entries.end_restore(true, end_time);
-        let record: ImportRecord = entries.get(IMPORT_KEY).unwrap();
-        assert!(!record.is_expired(end_time + OUTCOME_RETENTION_MS));
-        assert!(record.is_expired(end_time + OUTCOME_RETENTION_MS + 1));
-    }
 }
