@@ -20,8 +20,8 @@ use crate::{Deadline, Swarm};
 
 /// Limits the replies that converge on one link at a time.
 pub(crate) const MAX_CONCURRENT_MEMBER_CALLS: usize = 32;
-/// The same for short replies.
-const MAX_CONCURRENT_SURVEY_CALLS: usize = 256;
+/// The same for short replies. No member of a site of 300 waits for another's reply.
+const MAX_CONCURRENT_SURVEY_CALLS: usize = 384;
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The request of one service.

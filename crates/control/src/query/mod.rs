@@ -8,6 +8,7 @@
 //! reply, and the page is incomplete if they could be one.
 
 mod cell_errors;
+mod pacing;
 mod page;
 mod survey;
 
@@ -34,12 +35,6 @@ const DEFAULT_LIMIT: u32 = 1_000;
 const MAX_LIMIT: u32 = 10_000;
 /// A host may return its share of a page, two standard deviations, and this many further matches.
 const SPARE_MATCH_COUNT: usize = 6;
-/// The time of an empty report, and of each usual match, on a link of 10 Mbit/s. The hosts are asked
-/// at the rate at which the link can carry their replies, so that those displace no live traffic.
-const REPORT_DURATION: Duration = Duration::from_micros(400);
-const MATCH_DURATION: Duration = Duration::from_micros(40);
-/// A longer reply is a transfer, which the transport paces.
-const MAX_PACED_MATCHES: usize = 50;
 const MAX_CONCURRENT_READS: usize = 64;
 
 /// What the first round has shown of each member that replied.
@@ -149,9 +144,8 @@ impl QueryService {
         let timeout = deadline.get_remaining_time();
         let deadline = Deadline::after(timeout * 3 / 4);
         let create_deadline = move || deadline.min(Deadline::after(timeout * 2 / 5));
-        let start_interval = (REPORT_DURATION
-            + MATCH_DURATION * survey.limits.match_count.min(MAX_PACED_MATCHES) as u32)
-            .min(timeout / 8 / members.len().max(1) as u32);
+        let start_interval =
+            pacing::REQUEST_INTERVAL.min(timeout / 8 / members.len().max(1) as u32);
         let (changed_members, hosted_digests, followed_digests) = Default::default();
         let mut coverage = Coverage {
             start_time: Instant::now(),

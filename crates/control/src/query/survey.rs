@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use super::pacing::compute_report_delay;
 use crate::credential::CellLimits;
 use crate::{Deadline, PeerService, QueryService, ServiceId};
 
@@ -180,8 +181,7 @@ impl QueryService {
     ) -> Result<StateReport, CellError> {
         let (deadline, read_deadline) =
             (Deadline::after(timeout), Deadline::after(timeout * 2 / 3));
-        let Ok(_slot) = tokio::time::timeout(timeout / 4, self.surveys.slots.acquire()).await
-        else {
+        let Ok(slot) = tokio::time::timeout(timeout / 4, self.surveys.slots.acquire()).await else {
             return Err(ErrorCode::Overloaded.with_message(format!(
                 "a node is serving {MAX_CONCURRENT_SURVEYS} other queries; retry later"
             )));
@@ -218,10 +218,19 @@ impl QueryService {
         }
         hosted_cells.retain(|&cell| report.last_cell.is_none_or(|last| cell <= last));
         hosted_cells.shrink_to_fit();
+        self.store_hosted_cells(query_id, hosted_cells);
+        drop(slot);
+        let (hosts, replica) = (self.swarm.list_live_replicas(), self.swarm.node.get_replica_id());
+        let host_index = hosts.iter().position(|&host| host == replica).unwrap_or(0);
+        let delay = compute_report_delay(host_index, report.matches.len());
+        tokio::time::sleep(delay.min(deadline.get_remaining_time() / 2)).await;
+        Ok(report)
+    }
+
+    fn store_hosted_cells(&self, query_id: u64, cells: Vec<CellId>) {
         let mut lists = self.surveys.hosted_cells.lock();
         lists.truncate(MAX_REMEMBERED_SURVEYS - 1);
-        lists.push_front((query_id, hosted_cells));
-        Ok(report)
+        lists.push_front((query_id, cells));
     }
 
     /// Runs one round with each peer, until every reading has a majority.
