@@ -19,6 +19,10 @@ pub(super) struct DeferredReads {
 impl DeferredReads {
     /// Removes the next subscriptions in cyclic order of ID, except those whose queue has overflowed.
     pub fn take_turn(&mut self, queues: &Queues) -> Vec<(SubscriptionId, bool)> {
+        if self.subscriptions.is_empty() {
+            self.last_id = None;
+            return Vec::new();
+        }
         let start = self.last_id.map_or(Bound::Unbounded, Bound::Excluded);
         let entries =
             self.subscriptions.range((start, Bound::Unbounded)).chain(&self.subscriptions);
