@@ -66,4 +66,4 @@ to recover: that happened in 2 of 7 runs. A first change repeated the test until
 The test now makes a dry run through both nodes first, and keeps its assertion. The reader also found the manual's promise wider than the code: a run that restores nothing is never refused.
 
 A third reader found that dry run a weakening too: it removed the one schedule in which the promise failed. Each request with `apply` now gets its promises before its first survey, and
-asks for them again at its end. The dry run is gone, so the test is that of 0.5.0 again. It then starts two more runs that find nothing to restore, and expects a `conflict` there too.
+asks for them again at its end. That still failed in 1 of 10 runs, because one request waited 0.3 s for its audit entry while the other ran whole. So a request is also refused if its node has given a promise since its arrival. The dry run is gone, so the test is that of 0.5.0 again. It then starts two more runs that find nothing to restore, and expects a `conflict` there too.

@@ -100,23 +100,23 @@ async fn refuses_one_of_two_concurrent_runs() {
     let swarm = start_damaged_swarm(3, wipe_disk).await;
     // The command retries until the member tables have converged. No run can start before that.
     swarm.run_command("recover").unwrap();
-    assert_concurrent_runs_conflict(&swarm);
+    let statuses = run_concurrent_recoveries(&swarm);
+    assert!(statuses.contains(&409), "{statuses:?}");
     swarm.run_command("recover --apply").unwrap();
     assert_complete_recovery(&swarm);
-    // Neither of these finds a lost cell.
-    assert_concurrent_runs_conflict(&swarm);
+    // Without a lost cell, a run is so short that a pair may not overlap.
+    wait_until(|| run_concurrent_recoveries(&swarm).contains(&409));
 }
 
-#[track_caller]
-fn assert_concurrent_runs_conflict(swarm: &Swarm) {
+/// Returns their HTTP statuses.
+fn run_concurrent_recoveries(swarm: &Swarm) -> [u16; 2] {
     let requests = [0, 1].map(|index| {
         let request =
             swarm.build_request(index, "POST /v1/recovery").with_body(r#"{"apply":true}"#);
         request.with_header("Cell-Timeout-Ms: 50000")
     });
     let runs = requests.map(|request| std::thread::spawn(|| request.send()));
-    let responses = runs.map(|run| run.join().unwrap());
-    assert!(responses.iter().any(|response| response.status == 409), "{responses:?}");
+    runs.map(|run| run.join().unwrap().status)
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@
 //! remaining work in the members' records, so a request after any interruption resumes it.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use cellswarm_api::{LostCell, RecoveryPage, RecoveryRequest, RecoverySource};
 use cellswarm_membership::{Availability, Member, Placement, RulePlacement};
@@ -15,6 +16,7 @@ use futures_util::stream::{self, TryStreamExt};
 
 use super::participant::{
     FreezeCells, InstallCell, QueryGeneration, Run, SurveyShard, compute_member_digest,
+    create_superseded_error,
 };
 use super::survey::Survey;
 use crate::catalog::Shard;
@@ -38,8 +40,13 @@ impl RecoveryService {
     pub async fn recover_cells(
         &self,
         request: &RecoveryRequest,
+        arrival_time: Instant,
         deadline: Deadline,
     ) -> Result<RecoveryPage, CellError> {
+        // A whole run can pass while a request waits for its audit entry.
+        if request.apply && *self.last_promise_time.lock() > Some(arrival_time) {
+            return Err(create_superseded_error());
+        }
         let directory_count = self.swarm.get_genesis()?.directory_count;
         let mut page = RecoveryPage {
             cells: Vec::new(),

@@ -16,6 +16,7 @@ mod retired;
 mod survey;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use crate::{CatalogStore, ModuleStore, PlacementService, Swarm};
 
@@ -27,6 +28,8 @@ pub struct RecoveryService {
     placement: Arc<PlacementService>,
     /// The run that this process has promised. A step holds the read lock while it changes records.
     promised_run: tokio::sync::RwLock<Option<participant::Run>>,
+    /// When a run last asked for this member's promise, which it does first and last.
+    last_promise_time: parking_lot::Mutex<Option<Instant>>,
     retired_records: retired::RetiredCache,
 }
 
@@ -43,6 +46,7 @@ impl RecoveryService {
             modules: modules.clone(),
             placement: placement.clone(),
             promised_run: tokio::sync::RwLock::default(),
+            last_promise_time: parking_lot::Mutex::default(),
             retired_records: retired::RetiredCache::default(),
         })
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellswarm_membership::{Member, Mode};
@@ -111,7 +111,7 @@ pub(super) fn compute_member_digest(members: &[Member]) -> u64 {
     members.iter().fold(0, |digest, member| digest ^ member.profile.replica.0)
 }
 
-fn create_superseded_error() -> CellError {
+pub(super) fn create_superseded_error() -> CellError {
     ErrorCode::Conflict.with_message(
         "another recovery has started, or this node has restarted; when no other recovery is \
          running, run `cellswarm recover` again",
@@ -218,6 +218,7 @@ impl RecoveryService {
                 .map_err(convert_file_error)?;
             *promised_run = Some(run);
         }
+        *self.last_promise_time.lock() = Some(Instant::now());
         Ok(())
     }
 

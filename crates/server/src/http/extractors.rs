@@ -126,6 +126,17 @@ impl FromRequestParts<Arc<ServerState>> for Caller {
     }
 }
 
+/// The time of its extraction. Before [`Caller`], that precedes authentication and the audit entry.
+pub struct ArrivalTime(pub std::time::Instant);
+
+impl FromRequestParts<Arc<ServerState>> for ArrivalTime {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(_: &mut Parts, _: &Arc<ServerState>) -> ApiResult<Self> {
+        Ok(Self(std::time::Instant::now()))
+    }
+}
+
 /// The segments of `/v1/cells/{type}/{name}/{method}`. `method` is empty if the path lacks it.
 pub struct CellPath {
     pub cell: CellName,

@@ -14,7 +14,7 @@ pub use connection::{MqttUpgrade, create_plain_http_error, serve_http};
 pub use cors::{create_cors_layer, parse_origin};
 pub use error::{ApiError, ApiResult, mark_unknown_outcome, to_status_code};
 pub use extractors::{
-    Caller, CellPath, PathSegment, QueryString, RequestSocket, create_deadline, parse_bearer_token,
-    parse_deadline, parse_header, parse_message_id,
+    ArrivalTime, Caller, CellPath, PathSegment, QueryString, RequestSocket, create_deadline,
+    parse_bearer_token, parse_deadline, parse_header, parse_message_id,
 };
 pub use response_budget::reserve_bytes;

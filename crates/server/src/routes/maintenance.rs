@@ -8,7 +8,7 @@ use cellswarm_api::{
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::http::{ApiResult, AuditNote, Caller, JsonBody, PathSegment};
+use crate::http::{ApiResult, ArrivalTime, AuditNote, Caller, JsonBody, PathSegment};
 
 pub fn create_router() -> ApiRouter {
     ApiRouter::default()
@@ -78,6 +78,7 @@ async fn check_stop(
 #[utoipa::path(post, path = paths::RECOVERY, request_body = RecoveryRequest,
     responses((status = OK, body = RecoveryPage)))]
 async fn recover_cells(
+    ArrivalTime(arrival_time): ArrivalTime,
     caller: Caller,
     JsonBody(request): JsonBody<RecoveryRequest>,
 ) -> ApiResult<Json<RecoveryPage>> {
@@ -85,7 +86,7 @@ async fn recover_cells(
         caller
             .authorize(Scope::Admin, None)?
             .recovery
-            .recover_cells(&request, caller.deadline)
+            .recover_cells(&request, arrival_time, caller.deadline)
             .await?,
     ))
 }
