@@ -85,3 +85,7 @@ The worst 30 s had 0.77% late. `query-cold.toml` was not run.
 | 3 | 1.58; 3.00; **5.43** | 2 of 3,369 |
 
 Two runs broke the 5 s, which the [profile-guided build](heals-and-blackouts.md) had kept. The missing values were [traced later](values-in-a-partition.md).
+
+## Cold values on 300 boards
+
+The questions: with the values only on the cards, does a query of 50,000 cells take at most 2 s, make nothing late, and evict no busy value? The pacing and the ingress's 300 replies need the full site.
