@@ -68,7 +68,7 @@ processes in 4 s, on cores shared with compilers. The machine has no instruction
 | Binary protocol, Wasm | 2,697, 2,929, 2,358 | 2,520, 2,631, 2,406 |
 | MQTT, TypeScript | 3,248, 3,366, 3,177 | 3,433, 3,296, 2,904 |
 
-No difference shows, but this method would not show one below about 10%. The three features add 456 KB (1.2%) to the code of that build.
+No difference shows, but this method would not show one below about 10%; [counts of instructions](unused-features.md) followed. The three features add 456 KB (1.2%) to the code of that build.
 
 Median latency in ms of one call at a time (`tests/benchmarks/cell_features.py`, the same build, five nodes on one virtual disk, six reserved cores, one run):
 

@@ -67,7 +67,6 @@ six pages and misses 2 s. Unknown: the ingress's CPU for 300 replies, and for ha
 - Each page scans all of a node's replicas from its cursor on, in steps of 256. With 100,000 replicas per node, paging through a large result repeats that often.
 - The single reads of cells without a host fetch the whole entry, 64 at a time, outside any memory budget. Cells without a majority occupy those slots until they fail, so with many of them, some available cells count as unavailable.
 - A pattern stream with `current=true` reads each cell as MQTT does, which wakes it and caches its value.
-- The dashboard has no table of a query's result.
 
 ## On 300 boards
 
@@ -89,3 +88,20 @@ Two runs broke the 5 s, which the [profile-guided build](heals-and-blackouts.md)
 ## Cold values on 300 boards
 
 The questions: with the values only on the cards, does a query of 50,000 cells take at most 2 s, make nothing late, and evict no busy value? The pacing and the ingress's 300 replies need the full site.
+
+`query-cold.toml` had no value cache, so it could show no eviction, and the page cache served most of its loads. On 300 boards it took 1.2, 0.9 and 0.9 s, and 7.7 s for every cell.
+It now has a cache that holds the busy cells, and two idle sets that are queried in turn. The page cache still serves a part: the runs below read 35 to 75% of the values from the cards.
+
+Each row is one run of 40 s with ten queries that match nothing, on 12 VMs of 8 cores. The first two rows share their VMs, and so do the last two.
+
+| Build | One query: least, median, most, s | Every cell, s | Late | Values and pages that busy cells loaded |
+| --- | --- | --- | --- | --- |
+| Release, 79b4ac7a, without queries | | | 0.73% | 2 |
+| The same with queries | 1.2, 1.5, **2.4** | | 0.75% | 87, falling since before the first query |
+| `quick`, ccd77682 | 1.2, 1.6, 1.9 | 7.5 | 0.72% | 122, likewise |
+| `quick`, with "Delay only the long reports of a query" | 0.9, 1.2, 1.8 | 8.1 | 0.76% | 0 |
+
+Nothing was evicted or made late, but one query missed the 2 s, while two VMs had 21% of steal time. The pacing and the loads were in series: the last host was asked after 0.72 s, and then loaded for
+up to 0.6 s. The last 44 hosts also waited for a window of 256 calls. Hosts are now asked within 0.24 s, and one with over ten matches delays its own report to the earlier schedule.
+
+In the last run, one node had 60 MiB in one sample of the setup, 19 s before the first query. It was not examined. During the queries, the most was 47.7 MiB, and 46.2 in the run before the change.
