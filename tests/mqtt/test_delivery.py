@@ -45,9 +45,9 @@ def emit_doses(swarm, name, *payloads):
     swarm.emit_events(name, *[(f"{name}-dose", payload, ONE_SHOT) for payload in payloads])
 
 
-def disconnect_client(swarm, client):
+def disconnect_client(swarm, client, node_index=0):
     client.close_socket()
-    wait_until(lambda: swarm.read_metric("connections") == 0)
+    wait_until(lambda: swarm.read_metric("connections", node_index) == 0)
 
 
 @for_each_filter
@@ -425,7 +425,9 @@ def test_a_command_takes_one_write_at_qos_1_and_three_at_qos_2(tmp_path, qos, ex
 
     with run_swarm(tmp_path) as swarm:
         swarm.emit_events("a", ("level", 0))
-        client = RawClient(swarm.get_port(0))
+        # A disconnection repeats a write whose reply is in flight. The node that reads the version
+        # gets that reply first.
+        client = RawClient(swarm.get_port(-1))
         client.open_session(swarm.token, "valve")
         client.add_subscription("valve/a", qos)
         initial_version = read_version()
@@ -434,7 +436,7 @@ def test_a_command_takes_one_write_at_qos_1_and_three_at_qos_2(tmp_path, qos, ex
             assert client.receive_payloads_until(str(index)) == [str(index)]
             version = initial_version + (index + 1) * (1 + expected_count)
             wait_until(lambda version=version: read_version() >= version)
-        disconnect_client(swarm, client)
+        disconnect_client(swarm, client, node_index=-1)
         assert read_version() == version
 
 
