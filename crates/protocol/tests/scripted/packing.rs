@@ -118,6 +118,29 @@ fn packed_cells_are_taken_over_repaired_and_handed_back_without_requests() {
 }
 
 #[test]
+fn failover_of_many_cells_wakes_a_bounded_number_of_replicas() {
+    const CELL_COUNT: usize = 14_000;
+    let mut cluster = create_packing_cluster();
+    create_cells(&mut cluster, CELL_COUNT);
+    cluster.nodes[0].is_running = false;
+    cluster.set_status(0, PeerStatus::Down);
+    let mut max_awake_count = 0;
+    for _ in 0..100 {
+        cluster.run_for(100);
+        for node in &cluster.nodes[1..5] {
+            let statistics = node.protocol.get_statistics();
+            max_awake_count =
+                max_awake_count.max(statistics.replica_count - statistics.packed_replica_count);
+        }
+    }
+    assert_eq!(count_hosted_cells(&cluster, 1), CELL_COUNT as u64 + 1);
+    let ballot_count = cluster.nodes[2].protocol.get_statistics().ballots_total;
+    assert_eq!(ballot_count, 0, "the second successor must leave the cells to the first");
+    // A voter may not have packed one wave of 4,096 when the successor starts the next.
+    assert!(max_awake_count < 9000, "{max_awake_count} replicas were awake on one node");
+}
+
+#[test]
 fn timer_fires_after_a_restart_of_all_nodes() {
     let mut cluster = create_packed_cell();
     cluster.call(9, "schedule", "b").unwrap();
