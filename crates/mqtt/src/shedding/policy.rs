@@ -99,8 +99,11 @@ impl SheddingPolicy {
             return Vec::new();
         }
         self.last_comparison_time = Some(now);
+        // The devices may be unable to reach a peer that has none, and would circulate among the others.
+        let serving_loads = peer_loads.iter().filter(|load| load.packet_rate > 0.0);
         let compute_mean = |get_value: fn(&DeviceLoad) -> f32| {
-            peer_loads.iter().map(get_value).sum::<f32>() / peer_loads.len() as f32
+            serving_loads.clone().map(get_value).sum::<f32>()
+                / serving_loads.clone().count().max(1) as f32
         };
         let peer_rate = compute_mean(|load| load.packet_rate);
         let is_overloaded = load.packet_rate > MAX_RATE_FACTOR * peer_rate
@@ -182,7 +185,8 @@ mod tests {
         now: Instant,
         policies: Vec<SheddingPolicy>,
         devices: Vec<Device>,
-        has_fixed_addresses: bool,
+        /// A shed device chooses among this many nodes. With 0 it returns to its own.
+        reachable_node_count: usize,
         utilization_per_packet: f32,
         random: StdRng,
     }
@@ -202,7 +206,7 @@ mod tests {
                 now,
                 policies: device_counts.iter().map(|_| SheddingPolicy::default()).collect(),
                 devices: node_indexes.map(create_device).collect(),
-                has_fixed_addresses: false,
+                reachable_node_count: device_counts.len(),
                 utilization_per_packet: 0.001,
                 random: StdRng::seed_from_u64(1),
             }
@@ -245,8 +249,9 @@ mod tests {
                         let device = &mut self.devices[u128::from_le_bytes(key.0) as usize];
                         (device.connect_time, device.shed_count) =
                             (self.now, device.shed_count + 1);
-                        if !self.has_fixed_addresses {
-                            device.node_index = self.random.random_range(0..node_count);
+                        if self.reachable_node_count > 0 {
+                            device.node_index =
+                                self.random.random_range(0..self.reachable_node_count);
                         }
                     }
                 }
@@ -270,10 +275,18 @@ mod tests {
     #[test]
     fn devices_with_fixed_addresses_are_shed_rarely_and_at_most_once() {
         let mut site = Site::new(&[60, 20, 20]);
-        site.has_fixed_addresses = true;
+        site.reachable_node_count = 0;
         assert_eq!(site.run_rounds(ROUNDS_PER_HOUR), 6);
         site.run_rounds(3 * 24 * ROUNDS_PER_HOUR);
         assert_eq!(site.devices.iter().map(|device| device.shed_count).max(), Some(1));
+    }
+
+    #[test]
+    fn devices_that_reach_only_some_nodes_do_not_circulate() {
+        let mut site = Site::new(&[90, 60, 50, 40, 0, 0, 0, 0]);
+        site.reachable_node_count = 4;
+        assert!((20..60).contains(&site.run_rounds(60)));
+        assert_eq!(site.run_rounds(ROUNDS_PER_HOUR), 0);
     }
 
     #[test]
