@@ -113,6 +113,7 @@ impl Load {
         DeviceSettings {
             use_qos_0: self.use_qos_0,
             use_gateways: self.use_gateways,
+            use_all_addresses: self.use_all_addresses,
             use_message_ids: self.use_message_ids,
             http_sender_count: self.http_sender_count,
             device_lifetime: self.device_lifetime_seconds.map(u64::from).map(Duration::from_secs),

@@ -144,6 +144,7 @@ pub struct Load {
     pub max_device_rate: Option<f64>,
     pub use_qos_0: bool,
     pub use_gateways: bool,
+    pub use_all_addresses: bool,
     pub use_message_ids: bool,
     pub http_sender_count: usize,
     /// Each device is replaced after this time by one with a new connection and sender.
@@ -180,6 +181,7 @@ impl Default for Load {
             max_device_rate: None,
             use_qos_0: false,
             use_gateways: false,
+            use_all_addresses: false,
             use_message_ids: false,
             http_sender_count: 0,
             device_lifetime_seconds: None,

@@ -68,7 +68,7 @@ pub(super) struct DeviceGroup {
     pub relay_log: RefCell<RelayLog>,
     pub reconnect_count: Cell<u64>,
     pub last_error: RefCell<String>,
-    /// The nodes that have lately acknowledged a request. Floating addresses would lead there.
+    /// The nodes that have lately acknowledged a request.
     live_nodes: RefCell<HashMap<usize, Instant>>,
 }
 
@@ -139,7 +139,10 @@ impl Device {
                 self.unacknowledged.clear();
             }
             sleep(RECONNECT_DELAY).await;
-            self.node_index.set(self.group.select_live_node(addresses.len()));
+            self.node_index.set(match self.settings.use_all_addresses {
+                true => rand::random_range(0..addresses.len()),
+                false => self.group.select_live_node(addresses.len()),
+            });
         }
     }
 

@@ -96,6 +96,9 @@ pub struct DeviceSettings {
     pub use_message_ids: bool,
     /// Replaces each device after this time by one with a new connection, client ID and sender.
     pub device_lifetime: Option<Duration>,
+    /// Lets a device reconnect to any address, as with a DNS name that lists them all. Otherwise it
+    /// chooses among the nodes that answer other devices, and so never a node without devices.
+    pub use_all_addresses: bool,
     /// How many of the first cell's senders use HTTP instead of MQTT.
     pub http_sender_count: usize,
     /// False for a broker that runs no handler, and so emits no command.
@@ -121,6 +124,7 @@ impl DeviceSettings {
             use_gateways: false,
             use_message_ids: false,
             device_lifetime: None,
+            use_all_addresses: false,
             http_sender_count: 0,
             has_relays: true,
             traces: None,
