@@ -131,6 +131,7 @@ pub(crate) struct ReplicaTable {
     /// True if a replica has been packed since the last `release_memory`.
     has_spare_capacity: bool,
     next_fold_request_at: Timestamp,
+    cache_extension: value_cache::CacheExtension,
 }
 
 impl ReplicaTable {

@@ -400,3 +400,20 @@ fn read_reports_the_token_of_an_evicted_cancellation() {
     assert!(batch.ended_values.iter().all(|value| value.name != "pump"));
     assert_eq!(batch.cancellation_watermark, FencingToken { version, index: 0 });
 }
+
+/// A board of the company has 5.6 KiB of cache for each of its cells, and only the state is paged.
+#[test]
+#[should_panic(expected = "known issue: expired events stay in the host's memory")]
+fn known_issue_expired_events_fill_the_cache() {
+    let mut cluster = ScriptedCluster::new();
+    for _ in 0..256 {
+        let event = create_event("relay", r#"{"on":true,"count":1000,"time_ms":3600000}"#);
+        emit(&mut cluster, EmittedEvent { expires_in_ms: Some(10), ..event }).unwrap();
+        cluster.run_for(20);
+    }
+    let byte_count = cluster.nodes[0].protocol.get_statistics().resident_value_bytes;
+    assert!(
+        byte_count < 5600,
+        "known issue: expired events stay in the host's memory: {byte_count} bytes"
+    );
+}

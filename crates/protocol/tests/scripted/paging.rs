@@ -262,6 +262,29 @@ fn unfolded_changes_beyond_their_budget_request_a_fold_of_an_old_base() {
 }
 
 #[cfg(debug_assertions)]
+/// Node 0 hosts 400 small cells, which take `percent` of its cache. Returns its loads for three calls of each.
+fn count_loads_with_full_cache(percent: u64) -> u64 {
+    let mut cluster = ScriptedCluster::new();
+    crate::packing::create_cells_with_call(&mut cluster, 400, "append", &[b'a'; 200]);
+    let statistics = cluster.nodes[0].protocol.get_statistics();
+    let cache_bytes = (statistics.resident_value_bytes * 100 / percent) as usize;
+    cluster.nodes[0].protocol.set_memory_exhaustion(false, cache_bytes);
+    for index in 0..1200 {
+        let call = create_call(&format!("sensor/rack-{:06}", index % 400), "get", b"");
+        let handle = cluster.submit_request(9, call);
+        cluster.wait_for_result(handle).unwrap();
+    }
+    let final_statistics = cluster.nodes[0].protocol.get_statistics();
+    assert!(final_statistics.resident_value_bytes as usize <= cache_bytes * 11 / 8);
+    final_statistics.value_loads_total - statistics.value_loads_total
+}
+
+#[test]
+fn cache_grows_by_a_bounded_part_before_it_evicts_whole_values() {
+    assert_eq!(count_loads_with_full_cache(130), 0);
+    assert!(count_loads_with_full_cache(200) > 400);
+}
+
 #[test]
 fn each_rule_of_paging_is_necessary() {
     let edit_keys = || edit_every_key_twice(&mut create_paged_cluster());
