@@ -41,6 +41,7 @@ afterwards, at 6.3 s. The nodes did not shed the reconnections well: firmware wi
 | --- | --- | --- |
 | `armhf`, b3968958 | Passed; slowest reading 4.7 s, at a load average of 168 | 11 of 30 cells hosted, with the same replicas |
 | `arm64`, 7a04bd06 | Passed; 1.2 s, at 59 | 4 of 30 |
+| `armhf`, 50efbc9c, with the changed demo | Passed; 1.3 s, at about 65 | 11 of 30 |
 
 Reading every cast to `usize` and most products that were added since 0.5.0 found no 32-bit fault. The tests of b3968958 then ran for `armhf` with overflow checks:
 all unit tests, the suites of storage, transport, types, membership, both engines, the node and the client, 13 of 14 tests of earlier formats, and 273 scripted tests
