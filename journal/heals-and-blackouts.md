@@ -155,3 +155,24 @@ One VM needed 19.6 ms for the testbed's fixed task, and the others 3.6 to 8.2. I
 
 In the second run, one of its boards had accepted 251 devices within a second of the partition, because the load generator's devices prefer a node that has just answered. It held 1,500 to 2,000 requests, and at 97% utilization completed 400 to 600 per second.
 All requests that took over 5 s waited there. So those figures are those of a board with a quarter of the usual CPU and nine times the usual devices. Later runs replace such VMs first.
+
+## Two marginal simulations
+
+**`slower_board_sheds…`** passed with 59 of 60 seeds on ccd77682, and with 73 of 74 on 8c976ad7. In the failure that was examined, no cell moved twice. One invited campaign did not finish,
+and that cell got a host 400 ms later without an invitation, apparently the same one. The test counts that as a second move. It is unchanged.
+
+**The uplink with a shallow queue** passed with 58 of 60 seeds, and the system is at fault. The catch-up of followers raises its rate until the link is full, and a queue of 10 ms then drops live packets.
+
+| Background rate per tick: while the link is full; otherwise | Late calls of 6,800, in 16 seeds with the two worst: median; worst | `repair_uses_only_what_live_traffic_leaves` |
+| --- | --- | --- |
+| **0.75; 1.03** (kept) | 24; 98 | Passes |
+| 0.5; 1.03 | 13; 69 | |
+| 0.75; 1.015 | 14; 80 | |
+| 0.5; 1.015 | 11; 27 | The repair is unfinished after 30 s, in 4 of 4 seeds. |
+| 0.75; 1.03, and at most 10 per second | 28; 98 | |
+| At most 1 per second, in four of those seeds | 10; 29 | |
+
+The limit is 1%. The only variant with a margin slows every repair, and lost redundancy is worse than 1.4% late calls for 15 s, so none was committed. A fix needs a signal that precedes the loss, such as the rate at which the link was last full.
+
+`shared-uplink.toml`, with a queue of 100 ms, ran three times on six reserved cores with the profile-guided build of 8c976ad7. The rate was back after 1.0 to 1.25 s, and the latency after 3.0 to 3.5 s.
+From 5 s after the heal, 0.70 to 0.86% were late, against 0.59 to 0.86% before the fault. The worst windows had 0.75, 0.97 and **1.09%**; each has only 11,000 to 18,000 messages.
