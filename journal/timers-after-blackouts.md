@@ -26,4 +26,13 @@ In the scripted cluster, one node hosts all cells, and elections take no CPU tim
 | 2,500 with a due one-shot timer | Over 5 s | Under 5 s |
 | 20 such cells among 2,500 with distant or periodic timers | In any order | All within 1 s of their majority, when under a quarter of the cells have a host |
 
+The simulator had seven boards with a board's CPU, each with 1,500 such cells, ten due pumps and 33 calls/s. One run each:
+
+| The other cells' timers | Last `stop` after the restart: before; now | Longest call: before; now |
+| --- | --- | --- |
+| Periodic | 10.5; 0.7 s | 0.36; 0.36 s |
+| One-shot, of 30 minutes, and so urgent too | 10.5; 2.0 s | 0.19; 0.28 s, and one error in 2,788 |
+
+So the simulated elections are cheaper than I had assumed, and queueing the deferrable cells too would probably help them. It was not tried, because waking 100,000 replicas that fast may exceed a board's memory.
+
 No run on boards had that many timers. Due repeating timers still wait in any order (`known_issue_due_repeating_timers_wait`), and thousands of short one-shot timers, such as watchdogs, compete with a `stop`.

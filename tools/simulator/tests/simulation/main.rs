@@ -3,6 +3,7 @@
 //! Every scenario runs under load and ends in `verify_run`, which checks every promise.
 
 mod blackout;
+mod blackout_timers;
 mod clocks;
 mod congestion;
 mod deduplication;
