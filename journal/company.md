@@ -253,12 +253,7 @@ In the last, the heap stayed at most 1.5 MiB beyond exhaustion, which would have
 The third shows the price of the bounds: half as many cells left the degraded hosts, and over 70% of those hosts' messages stayed late.
 It also clears the connections: with them, the kernel's objects took 2.0 MiB of a cgroup, and 1.7 without. A margin that follows that counter was therefore written and dropped.
 
-What to do next, in this order:
-
-1. Find what the kernel could not reclaim. Its report of a kill has the cgroup's `memory.stat`, and only the last line of each was kept. Pages under I/O on the VMs' shared disks are a candidate.
-2. A delay of 80 ms for 3 s need not move 2,000 quiet cells. The [cost of a move](host-balancing.md#the-cost-of-a-move) applies only to invitations, and not to the relief of a degraded host.
-   Since these runs, unused cells wait while their successor has 32 values to load; the first 192 elections do not.
-3. In the testbed, close the connections of the setup, and limit the aging by its rate per machine.
+[The next attempt](#the-cascades-causes) corrects the 4.1 MiB, and changes those bounds.
 
 ## Two hours with reboots
 
@@ -315,3 +310,48 @@ Questions for several machines, written before the runs:
 1. Does each change below help, on 30 boards, when three builds share the same six VMs at the same time?
 2. Do 96 boards on disks aged for an hour hold two late links and a strip loss?
 3. Do 1,000 boards on 64 VMs hold target A for 20 minutes, and what limits each figure?
+
+### What the kernel could not reclaim
+
+**Nothing unknown.** A kill on 30 boards, with its whole report, adds up to the limit: 36.0 MiB of heap and 24.1 of executable in the node, **1.7 in its script process,** 1.7 of kernel objects and 0.4 of shared memory.
+No page was dirty or under write-back. The earlier 4.1 MiB compared the node alone with a threshold that includes its child. So the 570 were killed about 2.5 MiB beyond exhaustion, and not 0.9.
+
+That board grew by those 2.5 MiB within a quarter of a second, and the thread that met the limit was the one that fills the memtable. No holder was out of bounds.
+
+| Finding | Change | Gain by itself |
+| --- | --- | --- |
+| A memtable's buffer doubled up to 4 MiB, and a copy makes half of that resident at once. | It takes its whole capacity at 128 KiB. | Not measured. That it caused this kill is an inference. |
+| The card delivers 2.2 MiB to the cache of chunks between two samples (computed). | Samples every 15 ms below 2 MiB of headroom | Not measured |
+| **A trim released parts of huge pages, which stayed charged:** 5.7 MiB on one board for over 20 s, at the expense of its page cache. The resident size does not show them. | `MADV_COLD` splits the pages first. | A test reads the pages' flags. |
+| Each trim was followed by a collapse of the whole heap. With the split, that took 2.5% of the quota, and made 2 to 5% of the messages late, in bursts. | The collapse waits for 30 s, and then takes 2 MiB at a time. | Back to 0.1% |
+| One idle script process reserved 6.3 MiB. So exhaustion began at 37.7 MiB even with a small executable, 9 MiB before a kill. | A single small one reserves 2.3. | Exhaustion at 41.7 MiB, and a kill at about 47 (computed) |
+
+Fragmentation was a wrong guess. Under load, 26 to 30 of a successor's 31 resident MiB were allocated. The heap has large holes only after the cache has yielded, and the allocator's own cache has at most 1 MiB.
+
+**There is no hard bound.** The store's buffers, the loaded values and the waiting publishes each have a limit, and together they still exceed the distance from exhaustion to a kill. Only the measurement guards that sum.
+
+### Why a late link cost more than a dead board
+
+It does not, on quiet VMs. With ccd7768 on 30 boards, the worst window had 0.41% late after two late links, and 0.89% after the same two boards were off for 10 s.
+
+- **The loads afterwards are the return.** The board gets its 2,000 cells back within 10 s, and each subscriber's read loads a value. Its partitions are not ordered by successor, so the loads meet 30 sets of chunks at random, and read up to 150 KB each.
+- **Saturated successors declared `slow_cpu`,** and gave away 2,300 cells each: three of them in one run with a slower build, which then had 24% late. At its quota a board uses less than 1.25 times the CPU time of peers at 80%, so the comparison did not see its work.
+  That verdict now waits until 4 s after the node has gained cells. A unit test shows the rule. Boards that were saturated without new cells still took it.
+
+Three sites of 30 boards then ran side by side on the same six VMs, twice, with `quick` builds, 0.22 cores, 2 MiB of ballast, disks aged for 1,750 s and 0 to 10% steal time.
+
+| Build | Late, %: the 8 s after the delay began | The worst 4 s of the return | Worst window |
+| --- | --- | --- | --- |
+| ccd7768 | 2.3; 3.2 | 1.75; 1.63 | 1.08; 1.07 |
+| All changes | 2.7; 5.6 | **0.18; 0.19** | 0.75; 1.57 |
+| The same without the pace of returns | 1.7 | 1.23 | 0.69 |
+| The same with half of the chunks under pressure | 3.7 | 0.14 | 1.00 |
+
+**The pace of returns is the one clear gain.** A busy host returns 17 quiet cells a second, so a board's return takes 25 s. After a restart of the whole site it takes about a minute, at 15% more CPU.
+The takeover itself is no better, and was worse in one run, whose boards began it with 1.6 MiB more.
+
+**The bounds of f2266fe are mostly reverted, without proof that this is faster.** A successor now declines a degraded host's cells only with exhausted memory, which restores the 5 s under mere pressure. Its loads have no lower limit,
+and only exhaustion halves the cache of chunks. The reason is one run of ccd7768 under pressure, which read 170 KB per load and took 25 s.
+Three earlier comparisons with less memory favored ccd7768, by up to 14 against 37% late, and the kill above was in one of them. All three had the repeated collapse, and began during a return. They were not repeated.
+
+Taking all unused cells at once, instead of waiting while the successor is busy, was worse in three of three of those runs, and was dropped.
