@@ -323,7 +323,7 @@ That board grew by those 2.5 MiB within a quarter of a second, and the thread th
 | A memtable's buffer doubled up to 4 MiB, and a copy makes half of that resident at once. | It takes its whole capacity at 128 KiB. | Not measured. That it caused this kill is an inference. |
 | The card delivers 2.2 MiB to the cache of chunks between two samples (computed). | Samples every 15 ms below 2 MiB of headroom | Not measured |
 | **A trim released parts of huge pages, which stayed charged:** 5.7 MiB on one board for over 20 s, at the expense of its page cache. The resident size does not show them. | `MADV_COLD` splits the pages first. | A test reads the pages' flags. |
-| Each trim was followed by a collapse of the whole heap. With the split, that took 2.5% of the quota, and made 2 to 5% of the messages late, in bursts. | The collapse waits for 30 s, and then takes 2 MiB at a time. | Back to 0.1% |
+| Each trim was followed by a collapse of the whole heap. With the split, that took 3% of the quota, and made 2 to 5% of the messages late, in bursts. | The collapse waits for 30 s, and then takes 2 MiB at a time. | Back to 0.1% |
 | One idle script process reserved 6.3 MiB. So exhaustion began at 37.7 MiB even with a small executable, 9 MiB before a kill. | A single small one reserves 2.3. | Exhaustion at 41.7 MiB, and a kill at about 47 (computed) |
 
 Fragmentation was a wrong guess. Under load, 26 to 30 of a successor's 31 resident MiB were allocated. The heap has large holes only after the cache has yielded, and the allocator's own cache has at most 1 MiB.
@@ -352,6 +352,6 @@ The takeover itself is no better, and was worse in one run, whose boards began i
 
 **The bounds of f2266fe are mostly reverted, without proof that this is faster.** A successor now declines a degraded host's cells only with exhausted memory, which restores the 5 s under mere pressure. Its loads have no lower limit,
 and only exhaustion halves the cache of chunks. The reason is one run of ccd7768 under pressure, which read 170 KB per load and took 25 s.
-Three earlier comparisons with less memory favored ccd7768, by up to 14 against 37% late, and the kill above was in one of them. All three had the repeated collapse, and began during a return. They were not repeated.
+Three earlier comparisons favored ccd7768, by up to 14 against 37% late, and the kill above was in one of them. All three had the repeated collapse, and began during a return. They were not repeated.
 
-Taking all unused cells at once, instead of waiting while the successor is busy, was worse in three of three of those runs, and was dropped.
+Taking all unused cells at once, instead of waiting while the successor is busy, was worse in all three side-by-side runs that tried it, and was dropped.

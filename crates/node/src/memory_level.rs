@@ -114,6 +114,21 @@ mod tests {
         assert!(is_exhausted(&[4 << 20]) && is_exhausted(&[2 << 20; 2]));
     }
 
+    /// The store's buffers come in addition.
+    #[test]
+    #[should_panic(expected = "known issue: a takeover can outgrow the margin within one sample")]
+    fn known_issue_buffers_of_a_takeover_exceed_the_margin() {
+        use cellswarm_types::memory::*;
+        const UNRECLAIMABLE_BYTES: i64 = 2200 << 10;
+        let request_bytes =
+            reduce_client_limit(2 * NEW_REQUEST_BYTES + STALLED_PUBLISH_BYTES, true);
+        let buffer_bytes = LOADED_VALUE_BYTES + BACKLOG_VALUE_BYTES + request_bytes;
+        assert!(
+            buffer_bytes as i64 <= KERNEL_MARGIN_BYTES - UNRECLAIMABLE_BYTES,
+            "known issue: a takeover can outgrow the margin within one sample"
+        );
+    }
+
     #[test]
     fn every_step_precedes_the_limit_and_clients_yield_before_the_cache() {
         /// A kernel killed boards at this much resident memory.
