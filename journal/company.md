@@ -355,3 +355,14 @@ and only exhaustion halves the cache of chunks. The reason is one run of ccd7768
 Three earlier comparisons favored ccd7768, by up to 14 against 37% late, and the kill above was in one of them. All three had the repeated collapse, and began during a return. They were not repeated.
 
 Taking all unused cells at once, instead of waiting while the successor is busy, was worse in all three side-by-side runs that tried it, and was dropped.
+
+### 96 boards
+
+One run of 260 s on six VMs with 0 to 3% steal time, with a profile-guided build of 8c976ad7 and 2 MiB of ballast. The nodes had run through 2,700 s of aging, on disks that already had about 2,000.
+Two links were late from 40 to 50 s, and a strip of two was lost at 160 s. **Every check passed.** The worst window had 0.41% late, where the same delay gave 7% before, at 14% steal time.
+The return of the cells left 0.14% late, the worst failover took 2.8 s, and the peak was 56.8 MiB.
+
+### The aging
+
+Its limit of 256 writes per board in flight is shared by all boards, so the unanswered ones collect at the slowest: up to 16,000 per board of one slow VM among 64 (computed).
+The rate now falls while over 0.5% of the writes take 500 ms. On six VMs it still reaches 50,000 a second each. The connections of the setup close afterwards, except the one per machine that times the failover.
