@@ -58,7 +58,7 @@ It cannot be worse than no list, with which that build mapped 21.9. So renew it 
 
 ## CPU time
 
-The question for a borrowed machine, because the shared one was too busy: does the order cost CPU time? `target-b.toml` on 9 boards for 35 s, with the same objects linked both ways, and both sites side by side on one VM. µs per message:
+The question for a VM without other load: does the order cost CPU time? `target-b.toml` on 9 boards for 35 s, with the same objects linked both ways, and both sites side by side on one VM. µs per message:
 
 | | First VM | Second VM |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## Questions for quiet machines
 
-Is any ratio to etcd and NATS worse than that of 0.4.0, and is any interface slower than in 0.5.0? The shared machine varies by more than such differences.
+Is any ratio to etcd and NATS worse than that of 0.4.0, and is any interface slower than in 0.5.0? A machine with other load varies by more than such differences.
 
 All runs used plain release builds of 0.5.0 and c4a88e2 on 8-core VMs.
 
