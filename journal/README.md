@@ -27,6 +27,7 @@ today's.
 - [Values](values.md): payload checks, and values that JSON would lose.
 - [Clocks](swarm-clock.md): durations and calendar time without a trusted clock.
 - [Timers](timers.md): failed timers and calendar timers.
+- [Timers after blackouts](timers-after-blackouts.md): which cells get a host first.
 - [Sends](sends.md): any number of senders in bounded space.
 - [Outbox limits](outbox-limits.md): reserves, and finding cycles of sends.
 - [Sinks](sinks.md): sends and streams to HTTP endpoints.
@@ -46,6 +47,9 @@ today's.
 - [MQTT sessions](mqtt-sessions.md): sessions and wills that outlive their node.
 - [MQTT delivery](mqtt-delivery.md): values as state, commands as a queue.
 - [Delivery cursors](delivery-cursors.md): one cursor per device, in the cell that emits its commands.
+- [Spare packet IDs](spare-packet-ids.md): QoS 2 in a room that is cut off, commands with two topics, and a removed wildcard.
+- [Values in a partition](values-in-a-partition.md): why a connected relay missed some.
+- [Device shedding](device-shedding.md): moving devices off a board that has too many.
 - [Interface differences](interface-differences.md): text payloads, expired events in a replay, and the Mosquitto bridge.
 - [MQTT publishers](mqtt-publishers.md): resends, wills and takeovers.
 - [The order of PUBACKs](acknowledgement-order.md): when one may pass a slow publish.
@@ -122,6 +126,8 @@ today's.
 - [The cost of a takeover](takeover-cost.md): 2,000 cells at once, and a preload that failed.
 - [Heals and blackouts](heals-and-blackouts.md): what the last cells waited for.
 - [Late messages](late-messages.md): why messages of target B are late.
+- [The last runs of target B](final-rate-runs.md): both forms at full size, the usual load and its wear, several hot cells, and the peers.
+- [Unused features](unused-features.md): what they cost a message.
 - [Interface timings](interface-timings.md): every interface against 0.5.0, and the peers.
 - [Release timings](release-timings.md): 0.4.0 against 0.3.0 and the baseline.
 - [Large runs](large-runs.md): 0.4.0 on 300 and 1,000 boards.
@@ -149,6 +155,8 @@ today's.
 - [Check of cell features](cell-features-check.md): deferred replies, history, causes, devices and the audit log, by a model that did not write them.
 - [Check of the changes to the core](core-changes-check.md): the store, takeovers and the executable's layout, by a model that did not write them.
 - [Check of publishes and rooms' commands](once-in-order-check.md): the sender log and the order of PUBACKs, by a model that did not write them.
+- [Check of the packages](packages-check.md): with earlier releases, 32-bit ARM and the dashboard, by a model that did not write them.
+- [Structure](structure.md): names, and the split of `Control` and `Transaction`.
 - [Target runs](target-runs.md): the company, the highest rate and a bad hour, and where the time goes.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
 - [Independent check](independent-check.md): the promises, checked with separate clients and checkers.
