@@ -28,3 +28,11 @@ def test_refuses_a_dose_that_overlaps_another(page, tmp_path):
     (tmp_path / "doser.ts").write_text(re.search(r"```ts\n(.*?)```", text, re.DOTALL)[1])
     (tmp_path / "doser.test.ts").write_text(TEST_SOURCE)
     subprocess.run([BINARY, "test", tmp_path], check=True)
+
+
+def test_documented_tests_pass_for_the_documented_doser(tmp_path):
+    text = (Path(__file__).parents[1] / "docs/cells.md").read_text()
+    doser_source, test_source, *_ = re.findall(r"```ts\n(.*?)```", text, re.DOTALL)
+    (tmp_path / "doser.ts").write_text(doser_source)
+    (tmp_path / "doser.test.ts").write_text(test_source)
+    subprocess.run([BINARY, "test", tmp_path], check=True)
