@@ -31,8 +31,8 @@ fallback of another name there.
 
 ## Cost
 
-Any other client with both options also gets the empty messages. A bridge takes 40 bytes instead of 16 for each of up to 16,384 topics.
-Each of its connections reads up to 32,768 deleted cells that match a wildcard, beside all the existing ones. That was not measured.
+Any other client with both options also gets the empty messages. A bridge takes 40 bytes instead of 16 for each of up to 32,768 topics.
+Each of its connections reads up to 32,768 deleted cells that match a wildcard, beside all the existing ones. That [takes seconds](../device-check.md#a-bridge-after-many-deletions).
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for up to 32,768 matching deleted cells, if they are evenly spread over the nodes.
+Fixed for up to 32,768 matching deleted cells, if they are evenly spread over the nodes. A node lists at most 3 MiB of them, which on five nodes is less if the names exceed 62 bytes.
 
 ## Found by
 

@@ -10,7 +10,9 @@ use rmqtt_codec::types::{Publish, QoS};
 use crate::connection::ConnectionContext;
 
 /// Bounds the memory of a bridge that has very many topics.
-const MAX_RETAINED_STATE_COUNT: usize = 16_384;
+const MAX_RETAINED_STATE_COUNT: usize = 32_768;
+/// From this count on, only a retained value adds a state, so deleted cells cannot take all of them.
+const MAX_ENDED_STATE_COUNT: usize = MAX_RETAINED_STATE_COUNT / 2;
 
 /// A cell, and the hash of a topic.
 type TopicKey = (CellId, u64);
@@ -39,8 +41,8 @@ impl Bridge {
 
     fn set_retained_state(&mut self, key: TopicKey, token: FencingToken, is_retained: bool) {
         let (cell, topic_hash) = key;
-        if self.retained_states.len() < MAX_RETAINED_STATE_COUNT
-            || self.retained_states.contains_key(&topic_hash)
+        let max_count = if is_retained { MAX_RETAINED_STATE_COUNT } else { MAX_ENDED_STATE_COUNT };
+        if self.retained_states.len() < max_count || self.retained_states.contains_key(&topic_hash)
         {
             self.retained_states.insert(topic_hash, RetainedState { is_retained, cell, token });
         }
@@ -129,4 +131,19 @@ fn clear_retained_message(connection: &mut ConnectionContext, topic: &str) {
         payload: Bytes::new(),
         properties: None,
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deleted_cells_leave_room_for_retained_values() {
+        let (mut bridge, token) = (Bridge::default(), FencingToken::default());
+        let live_hash = MAX_RETAINED_STATE_COUNT as u64;
+        for hash in 0..=live_hash {
+            bridge.set_retained_state((CellId(hash), hash), token, hash == live_hash);
+        }
+        assert!(bridge.retained_states[&live_hash].is_retained);
+    }
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cellswarm_types::codec::encode;
+use cellswarm_types::codec::{encode, encode_into};
 use cellswarm_types::memory::QUEUED_EVENT_BYTES;
 use cellswarm_types::mutation::is_mutation_active;
 use cellswarm_types::{
@@ -29,6 +29,9 @@ use crate::replica_table::ReplicaTable;
 const MAX_LISTINGS_PER_BATCH: usize = 4;
 /// The listings of all nodes together name at most this many dormant cells, so that a pattern fits its memory.
 const MAX_LISTED_DELETIONS: usize = 32_768;
+/// The deleted cells of one listing take at most this memory. A listing that exceeded
+/// [`QUEUED_EVENT_BYTES`] would end its link's session, and be repeated for ever.
+const MAX_DELETION_BYTES: usize = QUEUED_EVENT_BYTES / 4 * 3;
 /// A host whose event is uncommitted for longer reports its cell, so that no checkpoint passes that event.
 const MAX_COMMIT_DELAY_MS: u64 = 2000;
 
@@ -189,13 +192,29 @@ impl Publisher {
                     notices.for_each(|notice| self.queue_notice(links, &[peer], &notice));
                 }
             }
-            let deleted =
-                resume_time.map(|time| list_deleted_cells(context, replicas, &pattern, time));
-            for cell in deleted.into_iter().flatten() {
-                self.queue_notice(links, &[peer], &Notice::Unhosted(cell));
+            if let Some(time) = resume_time {
+                let cells = list_deleted_cells(context, replicas, &pattern, time);
+                self.queue_deletions(links, peer, cells);
             }
             self.queue_notice(links, &[peer], &Notice::Listed);
         }
+    }
+
+    /// Names the first `cells` that fit [`MAX_DELETION_BYTES`]. Their notices share one allocation.
+    fn queue_deletions(&self, links: &mut Links, peer: LinkIndex, cells: Vec<CellName>) {
+        let (mut encoding, mut ranges) = (Vec::new(), Vec::new());
+        for cell in cells {
+            let start = encoding.len();
+            if start + ranges.len() * size_of::<Bytes>() >= MAX_DELETION_BYTES {
+                break;
+            }
+            encode_into(&Notice::Unhosted(cell), &mut encoding);
+            ranges.push(start..encoding.len());
+        }
+        encoding.shrink_to_fit();
+        let charge = self.memory.charge_amount(encoding.len() + ranges.len() * size_of::<Bytes>());
+        let notices = Bytes::from_owner(EncodedNotice { encoding, _charge: charge });
+        ranges.into_iter().for_each(|range| links.get_mut(peer).push_item(notices.slice(range)));
     }
 
     pub fn find_due_listing(&self, links: &Links) -> Option<usize> {

@@ -744,6 +744,32 @@ fn resumed_pattern_gets_the_gap_of_a_dormant_cell_and_wakes_no_older_one() {
 }
 
 #[test]
+fn pattern_starts_although_its_deleted_cells_exceed_the_queue_of_a_link() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    let names = Vec::from_iter((0..16_000).map(|index| format!("test/{index:0200}")));
+    for names in names.chunks(500) {
+        for is_deletion in [false, true] {
+            let handles = Vec::from_iter(names.iter().map(|name| {
+                let request = match is_deletion {
+                    false => create_call(name, "emit", "on"),
+                    true => create_request(name, Operation::Delete { is_forced: false }),
+                };
+                cluster.submit_request(0, request)
+            }));
+            handles.into_iter().for_each(|handle| _ = cluster.wait_for_result(handle).unwrap());
+        }
+        cluster.run_for(8000);
+    }
+    let dormant_count = cluster.sum_statistic(|statistics| statistics.dormant_replica_count);
+    assert_eq!(dormant_count, 5 * names.len() as u64);
+    // Each load of a scripted node replays its whole log.
+    cluster.nodes.iter_mut().for_each(|node| node.is_loading = false);
+    let interest = Interest { deleted_since: Some(0), ..create_interest("test/*") };
+    let subscriber = TestSubscriber::subscribe(&mut cluster, 8, 0, interest);
+    assert!(matches!(subscriber.updates[0], UpdateKind::Checkpoint { .. }));
+}
+
+#[test]
 fn checkpoint_does_not_pass_an_uncommitted_event_while_all_replicas_are_alive() {
     let mut cluster = ScriptedCluster::with_active_host();
     let mut subscriber = subscribe(&mut cluster, "test/*");

@@ -1,0 +1,43 @@
+# An independent check of what devices see
+
+A model that had not written them read [spare packet IDs](spare-packet-ids.md), [shedding](device-shedding.md) and the deletions that a bridge reads against the manual,
+and recorded commands and publishes under faults. All runs used processes on one loaded x86-64 machine.
+
+## Faults
+
+| Effect | Cause | Found by | Test |
+| --- | --- | --- | --- |
+| A bridge's wildcard got no SUBACK and no value, and five nodes used 2.3 cores meanwhile | Each notice of a deleted cell took 136 bytes, so 30,840 exceeded the 4 MiB of a node's queue. The link then started a new session, which repeated the listing. A resumed pattern could do that too. The notices now share one allocation, of at most 3 MiB. | The measurement below | `deleted_cells_exceed_the_queue_of_a_link`, which did not end before |
+| A node shed a client whose session expires after 1 s, which can lose its commands and filters | Any persistent session counted as one that queues commands. It must now last the 30 s that a shed client has to return. | Reading | `sheds_only_connections_that_lose_nothing`, which failed before |
+| After 16,384 deleted cells, a bridged broker could keep a value that a command had replaced | The deletions took all states of the bridge's topics. Values now have as many again. | Reading; not reproduced on nodes | `deleted_cells_leave_room_for_retained_values` |
+
+## A bridge after many deletions
+
+`tests/regressions/benchmark_bridge.py` deletes cells that had a value, and connects a wildcard that also matches 100 existing cells. The figures are sums over the nodes, until the client has had
+no packet for 10 s. The writes include the checkpoints of that time. A range covers the successive connections of one run.
+
+| Deleted cells | Nodes | Client | Last current value | CPU | Written | Growth of the largest node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32,768 | 15 | A clean session | 0.07 s | 1.2 s | 0.8 MiB | None |
+| 2,000 | 5 | A bridge, before the fix | 0.4 to 0.5 s | 0.7 to 0.8 s | 4 to 22 MiB | None |
+| 16,384 | 5 | A bridge | 4.5 to 5.9 s | 8.0 to 8.5 s | 80 to 193 MiB | 11 MiB |
+| 32,768 | 15 | A bridge | 5.5 to 13.5 s | 36 to 37 s | 410 to 593 MiB | 8 MiB |
+| 32,768 | 5 | A bridge, before the fix | None | 23 s | 0.3 MiB | 4 MiB |
+| 32,768 | 5 | A bridge | Disconnected after 55 of them, and 18,605 deletions | 5.8 s | 292 MiB | 14 MiB |
+
+The rows before the fix used a profile-guided build, and the others a debug build. Each read wakes its cell, which is an election with writes at five replicas.
+In the last row, the awake cells put the node under memory pressure, which divides a token's memory by 8. A persistent session's wildcard reads the cells that were deleted since its oldest filter in the same way.
+
+That is a known issue. Left to try: a dormant replica that answers the read without an election, reading the existing cells first, and a session that stores up to when it has seen the deletions.
+
+## A compaction of senders
+
+A scripted host had a full sender log of 512 KiB, with about 42,000 records, and long replies of other senders caused the compactions. A temporary timer in a debug build measured each.
+
+| Senders | Compaction | Of that, counting the log's records |
+| --- | --- | --- |
+| 301 | 2 to 7 ms | 0.5 to 1.5 ms |
+| 1,901, of which 1,700 have a slot | 2 to 15 ms | 0.5 to 1.5 ms |
+| 19,301, of a possible 33,792 | 21 to 44 ms | 0.5 to 1.0 ms |
+
+So the new pass over the log is a constant of about 1 ms, and the senders dominate.
