@@ -81,7 +81,12 @@ def test_sheds_only_connections_that_lose_nothing(tmp_path):
             "qos-0": connect_subscriber("qos-0", "valve/qos-0", qos=0),
             "pattern": connect_subscriber("pattern", "cells/lamp/+/events/#"),
             "pump": connect_subscriber("pump", "valve/pump"),
+            "expiring": Version5Client(
+                swarm.get_port(0), swarm.token, "expiring", expiry_seconds=1
+            ),
         }
+        stack.callback(unmovable["expiring"].close_socket)
+        unmovable["expiring"].add_subscription("valve/expiring", 1)
         swarm.emit_events("pump", ["open", "on", {"expiresInMs": 600_000, "fallback": "off"}])
         unmovable["pump"].receive_payloads_until("on")
         for index in range(IDLE_CONNECTION_COUNT):
@@ -117,7 +122,7 @@ def test_sheds_only_connections_that_lose_nothing(tmp_path):
         assert not dict(exchange_last_packets(unmovable, remaining_seconds - 5))
         assert swarm.list_records("vanishing") == []
         wait_until(lambda: swarm.list_records("vanishing") == [1])
-        wait_until(lambda: swarm.read_metric("connections") == IDLE_CONNECTION_COUNT + 5)
+        wait_until(lambda: swarm.read_metric("connections") == IDLE_CONNECTION_COUNT + 6)
         assert (swarm.list_records("moving"), swarm.list_records("late")) == ([], [0, 1])
         assert swarm.count_drops("late") == {"connection_closed": 2}
         assert swarm.read_metric("shed_connections_total") == len(movable)

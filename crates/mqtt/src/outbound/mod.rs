@@ -40,7 +40,7 @@ use crate::MqttServer;
 use crate::connection::ConnectionContext;
 use crate::session::Signal;
 use crate::session_store::{EntryKey, RecordCopy, ZoneCopy, decode_value};
-use crate::shedding::CellTypeMask;
+use crate::shedding::{CellTypeMask, RECONNECT_TIMEOUT};
 use crate::wire::{CloseReason, create_release};
 
 /// Lets the node's other tasks run during a burst.
@@ -259,8 +259,9 @@ impl Outbound {
 
     /// False if the client could miss a command while it reconnects. A pattern would be read from every node.
     pub fn tolerates_reconnection(&self, connection: &ConnectionContext) -> bool {
-        let queues_commands =
-            connection.record.is_persistent() && !self.subscriptions.has_qos_0_filter();
+        let queues_commands = u64::from(connection.terms.expiry_seconds)
+            >= RECONNECT_TIMEOUT.as_secs()
+            && !self.subscriptions.has_qos_0_filter();
         !self.feeds.has_pattern()
             && (queues_commands
                 || !connection.session.server.shedder.has_command_type(self.cell_types))
