@@ -29,8 +29,8 @@ from test_rooms import ZONES, select_zone, swarm
 __all__ = ["swarm"]
 
 
-def run_board_fault(swarm, room, generator):
-    nodes = generator.sample(room.nodes, generator.choice([1, 2, 2, 5]))
+def run_board_fault(swarm, room, generator, node_counts=(1, 2, 2, 5)):
+    nodes = generator.sample(room.nodes, generator.choice(node_counts))
     kind, duration = generator.choice(["kill", "pause", "isolate"]), generator.choice([1, 4, 8])
     print(f"{time.monotonic():.1f} {kind} {[node['name'] for node in nodes]} for {duration} s")
     if kind == "kill":
