@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import queue
 import random
 import subprocess
 import threading
@@ -80,12 +81,22 @@ class Sensor(Device):
     def __init__(self, bed: str, token: str, addresses: list[str]) -> None:
         super().__init__(f"probe-{bed}", token, addresses)
         self._topics = (f"ph/{bed}/probe-{bed}/{sequence}" for sequence in itertools.count(1))
+        self._readings: queue.SimpleQueue[float] = queue.SimpleQueue()
+        self._acknowledgements = threading.Semaphore(0)
+        self.client.on_publish = lambda *_: self._acknowledgements.release()
         self.open_connection()
+        threading.Thread(target=self._send_readings, daemon=True).start()
 
     def publish_reading(self, ph: float) -> None:
         """paho sends it, and sends it again after a failure. Its message ID makes it count once."""
         if not self.is_closed:
-            self.client.publish(next(self._topics), str(ph), qos=1)
+            self._readings.put(ph)
+
+    def _send_readings(self) -> None:
+        """One at a time, because paho sends a new publish before its resends while it connects."""
+        for topic in self._topics:
+            self.client.publish(topic, str(self._readings.get()), qos=1)
+            self._acknowledgements.acquire()
 
 
 class Pump(Device):
