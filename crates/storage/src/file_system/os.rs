@@ -4,10 +4,14 @@ use std::fs::{self, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use super::{File, FileSystem};
 use crate::{StorageError, StorageResult};
+
+/// A child that a killed node had just forked holds its lock until the child executes its program.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Holds an exclusive lock on the directory until it is dropped.
 #[derive(Debug)]
@@ -29,10 +33,17 @@ impl OsFileSystem {
             .and_then(|path| create_directory(&path))
             .and_then(|()| fs::File::open(path))
             .map_err(|cause| create_error("open data directory", cause))?;
-        match directory.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), directory }),
-            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: path.into() }),
-            Err(TryLockError::Error(cause)) => Err(create_error("lock data directory", cause)),
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            return match directory.try_lock() {
+                Ok(()) => Ok(Self { path: path.into(), directory }),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_RETRY_INTERVAL);
+                    continue;
+                }
+                Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: path.into() }),
+                Err(TryLockError::Error(cause)) => Err(create_error("lock data directory", cause)),
+            };
         }
     }
 

@@ -130,3 +130,13 @@ fn directory_in_use_is_refused() {
     drop(first);
     OsFileSystem::open(&path).unwrap();
 }
+
+#[test]
+fn open_waits_for_a_process_that_is_about_to_release_the_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = std::fs::File::open(directory.path()).unwrap();
+    file.lock().unwrap();
+    let mut child = std::process::Command::new("sleep").arg("0.1").stdin(file).spawn().unwrap();
+    OsFileSystem::open(directory.path()).unwrap();
+    child.wait().unwrap();
+}
