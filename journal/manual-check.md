@@ -32,6 +32,6 @@ Not run: the Rust and TypeScript examples, packages, upgrades, floating addresse
 
 ## Length
 
-The manual did not get shorter. A comparison of all its sentences by their shared words found almost no repetition beyond the glossary's
-definitions and the checklist's reasons. The rest is limits, formats and reasons that still hold, and the cuts were about as long as the additions.
+The manual did not get shorter: it grew by about 1%. A comparison of all its sentences by their shared words found almost no repetition beyond the glossary's
+definitions and the checklist's reasons. The rest is limits, formats and reasons that still hold.
 So the pages for users lost their internals instead: the argument about full outboxes moved to `protocol.md`, and the exemption from parking to the end of its section.
