@@ -7,9 +7,18 @@ and recorded commands and publishes under faults. All runs used processes on one
 
 | Effect | Cause | Found by | Test |
 | --- | --- | --- | --- |
+| A shed `mosquitto_sub -V 5` exited, so a healthy site lost a device for good | [libmosquitto](#clients-that-do-not-return) does not connect again after a DISCONNECT. A shed client now gets none. | Real clients at a node that sheds every idle connection | `sheds_only_connections_that_lose_nothing` |
+| A shed bridge published its retained reading again, which then ran again | A bridge that only publishes has no wildcard. Bridges are no longer shed. | The same | The same |
 | A bridge's wildcard got no SUBACK and no value, and five nodes used 2.3 cores meanwhile | Each notice of a deleted cell took 136 bytes, so 30,840 exceeded the 4 MiB of a node's queue. The link then started a new session, which repeated the listing. A resumed pattern could do that too. The notices now share one allocation, of at most 3 MiB. | The measurement below | `deleted_cells_exceed_the_queue_of_a_link`, which did not end before |
 | A node shed a client whose session expires after 1 s, which can lose its commands and filters | Any persistent session counted as one that queues commands. It must now last the 30 s that a shed client has to return. | Reading | `sheds_only_connections_that_lose_nothing`, which failed before |
 | After 16,384 deleted cells, a bridged broker could keep a value that a command had replaced | The deletions took all states of the bridge's topics. Values now have as many again. | Reading; not reproduced on nodes | `deleted_cells_leave_room_for_retained_values` |
+
+## Clients that do not return
+
+After the DISCONNECT of MQTT 5, `mosquitto_sub` 2.0.11 exited with status 0. With MQTT 3.1.1, which has no such packet from a server, it connected again, and so did paho 2.1 and a Mosquitto bridge with MQTT 5.
+
+A node also sends DISCONNECT when it stops, is cut off or was suspended, as 0.5.0 did. That is a known issue. Left to try: omit the packet for *Server Shutting Down* and *Server Busy*, which MQTT permits.
+Other clients would then lose the reason, and three assertions expect it, so that was not changed just before a release.
 
 ## A bridge after many deletions
 

@@ -31,4 +31,5 @@ The same run showed that devices cost less than we thought: 50 devices took 90 m
   A node therefore keeps a 64-bit mask of the types from which it has seen a command, on any connection or among a cell's waiting ones. The first command that it would ever see of a type can still fall into a reconnection.
 - **A publish on the wire.** MQTT has no handshake for a server's close. The node closes only its own side, and reads on for 3 s. It runs QoS 0, which no client resends, and not QoS 1 or 2, which a client resends.
   A client that discards unacknowledged publishes at a clean start, as the testbed's does, sees an error for one of those.
+- **A client that does not return,** and a bridge's retained messages. An [independent check](device-check.md#faults) found both.
 - **A will.** The protocol requires it after any close without the client's DISCONNECT. It waits 30 s, as it does when a node stops, and the next connection discards it.

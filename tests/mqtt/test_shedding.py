@@ -6,15 +6,15 @@ import threading
 import time
 from pathlib import Path
 
-from raw_client import DISCONNECT, PINGREQ, PINGRESP, PUBACK, RawClient, encode_packet
+from raw_client import PINGREQ, PINGRESP, PUBACK, RawClient, encode_packet
 from support import ONE_SHOT, TIMEOUT_SECONDS, run_swarm, wait_until
 from version_5_client import Version5Client
 
 MIN_CONNECTION_AGE_SECONDS = 60
 RECONNECT_TIMEOUT_SECONDS = 30
-USE_ANOTHER_SERVER = 0x9C
+BRIDGE_LEVEL = 0x84
 # A round sheds one of 20 connections, and this test needs room for all that are not idle.
-IDLE_CONNECTION_COUNT = 160
+IDLE_CONNECTION_COUNT = 220
 PING_BURST = encode_packet(PINGREQ) * 2000
 
 
@@ -81,6 +81,8 @@ def test_sheds_only_connections_that_lose_nothing(tmp_path):
             "qos-0": connect_subscriber("qos-0", "valve/qos-0", qos=0),
             "pattern": connect_subscriber("pattern", "cells/lamp/+/events/#"),
             "pump": connect_subscriber("pump", "valve/pump"),
+            "bridge": connect_client("bridge", level=BRIDGE_LEVEL),
+            "bridge-will": connect_client("bridge-will", will=("$SYS/broker/connection/a", "0")),
             "expiring": Version5Client(
                 swarm.get_port(0), swarm.token, "expiring", expiry_seconds=1
             ),
@@ -106,9 +108,8 @@ def test_sheds_only_connections_that_lose_nothing(tmp_path):
                     shedding_time = time.monotonic()
                 if last_packets.keys() >= movable.keys():
                     break
-        first_byte, body = last_packets.pop("version-5")
-        assert (first_byte, body[0]) == (DISCONNECT, USE_ANOTHER_SERVER)
-        assert last_packets == dict.fromkeys(movable.keys() - {"version-5"})
+        # libmosquitto does not connect again after a DISCONNECT.
+        assert last_packets == dict.fromkeys(movable)
 
         wait_until(lambda: swarm.list_records("late") == [0])
         moved = connect_with_will("moving", node_index=1)
@@ -122,7 +123,7 @@ def test_sheds_only_connections_that_lose_nothing(tmp_path):
         assert not dict(exchange_last_packets(unmovable, remaining_seconds - 5))
         assert swarm.list_records("vanishing") == []
         wait_until(lambda: swarm.list_records("vanishing") == [1])
-        wait_until(lambda: swarm.read_metric("connections") == IDLE_CONNECTION_COUNT + 6)
+        wait_until(lambda: swarm.read_metric("connections") == IDLE_CONNECTION_COUNT + 8)
         assert (swarm.list_records("moving"), swarm.list_records("late")) == ([], [0, 1])
         assert swarm.count_drops("late") == {"connection_closed": 2}
         assert swarm.read_metric("shed_connections_total") == len(movable)

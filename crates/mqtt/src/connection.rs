@@ -55,6 +55,8 @@ pub struct SessionTerms {
     pub expiry_seconds: u32,
     /// True if CONNACK has reported a session.
     pub is_resumed: bool,
+    /// True if CONNECT has the flag or the will of a bridge.
+    pub is_bridge: bool,
 }
 
 /// What the inbound and the outbound half of a connection share.
@@ -250,7 +252,7 @@ impl Connection {
         Poll::Pending
     }
 
-    /// Tells the client to use another node, unless that would interrupt an exchange.
+    /// Closes this side, so that the client chooses a node again, unless that would interrupt an exchange.
     fn shed_connection_if_idle(&mut self, context: &Context) {
         let (shared, outbound) = (&mut self.shared, self.outbound.as_deref());
         let is_idle = self.read_state == ReadState::AwaitingClient
@@ -264,14 +266,16 @@ impl Connection {
         }
         self.shedding_state = SheddingState::NotSelected;
         let Session { server, client_key, client_label, has_client_id, .. } = &*shared.session;
-        // Without a client ID, the node could not tell that the client has returned.
+        // Without a client ID, the node could not tell that the client has returned. A bridge
+        // would publish its retained messages again.
         if *has_client_id
+            && !shared.terms.is_bridge
             && outbound.is_none_or(|outbound| outbound.tolerates_reconnection(shared))
             && server.shedder.try_shed_client(shared.now, *client_key)
         {
             tracing::info!(client = &**client_label, "shedding an MQTT connection");
             server.metrics.shed_connections.inc();
-            shared.packets.queue_packet(Disconnect::from(CloseReason::new_shedding()));
+            // It gets no DISCONNECT, because libmosquitto does not connect again after one.
             let deadline = shared.now + CLIENT_CLOSE_TIMEOUT;
             self.shedding_state = SheddingState::Closing { deadline, is_skipping: false };
             self.termination.is_shed = true;
@@ -477,8 +481,8 @@ impl Connection {
             let Packet::Publish(publish) = &packet else { return Ok(()) };
             *is_skipping |= publish.qos != QoS::AtMostOnce;
             if *is_skipping {
-                let reason = CloseReason::new_shedding().message;
-                let reason = DropReason::new("connection_closed", reason);
+                let message = "this node has shed the connection to spread its load";
+                let reason = DropReason::new("connection_closed", message);
                 self.shared.session.record_dropped_publish(&publish.topic, &reason);
                 return Ok(());
             }

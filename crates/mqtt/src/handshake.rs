@@ -151,8 +151,9 @@ pub async fn accept_client(
     });
     let publishes = PublishQueue::new(&session, termination.epoch, is_session_present);
     let Termination { connection_id, epoch, expiry_seconds, .. } = termination;
-    let terms =
-        SessionTerms { connection_id, epoch, expiry_seconds, is_resumed: is_session_present };
+    let (is_resumed, is_bridge) =
+        (is_session_present, packets.is_bridge() || has_bridge_will(&connect));
+    let terms = SessionTerms { connection_id, epoch, expiry_seconds, is_resumed, is_bridge };
     let shared = ConnectionContext::new(session, packets, record, terms, connect.receive_max);
     let keep_alive = Duration::from_secs(connect.keep_alive.into());
     Some(Connection::new(shared, publishes, termination, keep_alive, record_copy).into())
@@ -259,13 +260,15 @@ async fn admit_client(
     Ok(open_session(session.into(), connect, arrival).await?)
 }
 
+fn has_bridge_will(connect: &Connect) -> bool {
+    connect.last_will.as_ref().is_some_and(|will| will.topic.starts_with(BRIDGE_WILL_PREFIX))
+}
+
 /// With MQTT 5, a bridge of Mosquitto 2.0 cannot state a Session Expiry Interval, so `cleansession false`
 /// would lose the commands that are emitted while it is away. The topic of its will identifies it.
 fn select_session_expiry(connect: &Connect) -> u32 {
-    let is_bridge =
-        connect.last_will.as_ref().is_some_and(|will| will.topic.starts_with(BRIDGE_WILL_PREFIX));
     match connect.session_expiry_interval_secs {
-        0 if is_bridge && !connect.clean_start => MAX_SESSION_EXPIRY_SECONDS,
+        0 if has_bridge_will(connect) && !connect.clean_start => MAX_SESSION_EXPIRY_SECONDS,
         seconds => seconds.min(MAX_SESSION_EXPIRY_SECONDS),
     }
 }

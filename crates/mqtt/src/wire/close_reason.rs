@@ -26,13 +26,6 @@ impl CloseReason {
         )
     }
 
-    pub fn new_shedding() -> Self {
-        Self::new(
-            DisconnectReasonCode::UseAnotherServer,
-            "this node has more devices than its CPU can serve; connect to another node",
-        )
-    }
-
     pub fn new_takeover() -> Self {
         Self::new(
             DisconnectReasonCode::SessionTakenOver,
