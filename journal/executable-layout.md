@@ -67,8 +67,36 @@ The question for a VM without other load: does the order cost CPU time? `target-
 
 It does not. Runs in turn had been useless for this: the first four pairs showed a loss of 2 to 6%, and the next two +15 and -11%.
 
+## The profile-guided build
+
+It mapped 20 to 22 MiB, at first with the plain build's list. Our guesses were section prefixes and the monitor's floor. A trace of that binary showed two other causes:
+
+- **With a profile, the compiler inlines no rare call.** A site executed 1,116 functions outside the list. They had 0.27 MiB, and lay in 7.1 MiB of blocks.
+- **Packages are linked by GNU ld,** which puts `.rodata` after `etext`. The unmapping ended at that symbol, also on ARM. It now follows the program headers. That part was not measured alone.
+
+| Option | Blocks that the nodes and script processes of a site execute, MiB |
+| --- | --- |
+| The plain build's list | 20.6 |
+| Also place every function that the profile covers | 416 executed functions have no count, in 4.3 MiB of blocks, and 4.4 MiB of other code join the list (computed) |
+| Also place those with a count of 100 or more | 782 remain, in 6.4 MiB (computed) |
+| **A list from a trace of that build** | **13.4** |
+
+**Each later build lacked about 200 functions again,** in 3.3 to 3.7 MiB of blocks, also one with few changes of the code. Half of those that an earlier list had did not exist in the traced build,
+because each training inlines differently. The others had not run in its trace. Two lists together lacked 53, for 0.2 MiB more. So a renewal now keeps the earlier names.
+
+`target-c.toml` on 12 boards for 60 s, one run each on a busy machine:
+
+| Build | List | Mapped, MiB | Peak resident, MiB |
+| --- | --- | --- | --- |
+| Plain, ccd7768 | Outdated | 17.7 | 43.3 |
+| Profile-guided, ccd7768 | The same | 20.3 | 45.3 |
+| Profile-guided, b37f41a | From one trace of an earlier build | 18.8 | 43.2 |
+| The same objects | From three builds, itself included | **15.9** | 40.2 |
+| Plain, with that code | From two builds, itself included | **15.3** | 39.7 |
+
+Both are below the 16 MiB that the monitor assumes in any case. A build with a new profile will lie between the third and the fourth row; that was not measured.
+
 ## What remains
 
 - An `armhf` build links with 12.5 of its 28.3 MiB of code in the list, and served a checked load under qemu. Its resident size was not measured.
-- A profile-guided build uses the same list, after the functions that its profile marks as hot. Its resident size was not measured.
 - The command line's crate and `server` have 3.4 of the 13.5 MiB, most of it instances of generic functions that share a name with an executed one.

@@ -69,11 +69,27 @@ With the [smaller executable](executable-layout.md), in plain release builds, on
 Idle, a node has 43 MiB and takes 2 to 3% of a core for the followers' checks of their hosts. After the loss of a node, the others peak at 58 MiB.
 Short timers beside those were at most 4 ms late, 40 s after the loss and 100 s after the restart; before the fix, 21 s.
 
+## The memory of a failover
+
+Elections that no request waited for ran at 7,000 a second. Each woke four replicas for over a second, faster than maintenance packed them.
+A node with over 13,000 replicas now starts 160 a second while 4,096 more are awake than before the failure.
+
+The first version only did that. In a scripted failover of 9,000 cells, the next member in rank then took 4,200 of them, and had to hand them back.
+So that member now waits 1 ms longer for each cell beyond 4,096, except for cells with urgent timers or sends.
+
+`many-replicas.toml` as above with 140,000 cells, on one quiet VM, one run each of plain release builds. The second also has the day's changes of the heap.
+
+| Build | Awake replicas per board: before; at the peak | Peak MiB | Boards exhausted | All cells hosted after | Worst failover, with a request for each cell |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2,050; 19,000 | 60.2 | Yes | 7 s | 18.1 s |
+| Paced | 2,050; 6,900 | 57.7 | None | 16 s | 21.8 s |
+
+A cell with a request does not wait for the pace. The last column is mostly the queue of the testbed's 28,000 requests.
+
 ## What remains
 
-- Taking over 20,000 cells took 21 s, with a request waiting for each.
+- Taking over 28,000 cells takes 16 s, and 22 s with a request waiting for each.
 - With 100,000 replicas the cache is mostly given up, so nearly every message loads its value: 3 device reads.
-- A takeover of 20,000 cells adds up to 15 MiB for some seconds, probably in the voters that it wakes. Elections that no request waits for could pause while memory is exhausted.
 - A fast creation of cells with timers got `node_full` at 33,000, probably because the new replicas were still awake. At 600 a second it did not.
 - No board with limits ran with the timers. A restart of a whole site ran only in scripted tests, where it [delays due timers](core-changes-check.md#open).
 - `status` and a new pattern subscription decode every packed replica in one turn of the event loop. Only [`status` was timed](core-changes-check.md#open).
