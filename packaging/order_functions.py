@@ -1,7 +1,8 @@
-"""Usage: order_functions.py BINARY LINK_MAP WORKLOAD...
+"""Usage: order_functions.py BINARY LINK_MAP PREVIOUS_LIST WORKLOAD...
 
 Prints the functions that nodes execute, with those of earlier workloads first. Each workload is a
-shell command, in which $1 is the binary to run.
+shell command, in which $1 is the binary to run. The other names of PREVIOUS_LIST follow, because
+both the executed functions and a profile's inlining vary between runs.
 """
 
 import bisect
@@ -67,7 +68,7 @@ def read_sections(link_map: Path) -> list[Section]:
     )
 
 
-def print_order(sections: list[Section], workloads: list[set[int]]) -> None:
+def print_order(sections: list[Section], workloads: list[set[int]], previous_list: str) -> None:
     crate_bytes: Counter[str] = Counter()
     pattern_bytes: Counter[tuple[str, str]] = Counter()
     for section in sections:
@@ -92,9 +93,15 @@ def print_order(sections: list[Section], workloads: list[set[int]]) -> None:
                 names = {ALL_FUNCTIONS}
             listed[file] |= names
             print("\n".join(["", file, *sorted(names - {ALL_FUNCTIONS})]))
+    previous: defaultdict[str, set[str]] = defaultdict(set)
+    for file, *prefixes in map(str.splitlines, previous_list.split("\n\n")[1:]):
+        previous[file].update(prefixes)
+    for file, names in sorted(previous.items()):
+        if (names := names - listed[file]) and ALL_FUNCTIONS not in listed[file]:
+            print("\n".join(["", file, *sorted(names)]))
 
 
 if __name__ == "__main__":
-    binary, link_map, *commands = sys.argv[1:]
+    binary, link_map, previous_path, *commands = sys.argv[1:]
     workloads = [list_executed_functions(Path(binary), command) for command in commands]
-    print_order(read_sections(Path(link_map)), workloads)
+    print_order(read_sections(Path(link_map)), workloads, Path(previous_path).read_text())
