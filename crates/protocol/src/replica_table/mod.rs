@@ -363,7 +363,13 @@ impl ReplicaTable {
         context.node.balancer.record_register_message();
         if !context.environment.is_disk_healthy() {
             // The poll makes a host resign. It may have just lost its own vote, which nothing resends.
-            return self.update(context, cell, |_, _| {});
+            self.update(context, cell, |_, _| {});
+            // This node answers pings, so a voter would otherwise wait for the timeout of its query.
+            if matches!(message, RegisterMessage::QueryClaim) {
+                let body = RegisterMessage::Claim { is_claimed: false };
+                context.send(from, Message::Register { cell, epoch, body });
+            }
+            return;
         }
         let Some(message) = self.packed.try_follow_host(context, from, (cell, epoch), message)
         else {

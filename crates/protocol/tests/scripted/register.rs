@@ -1,6 +1,7 @@
 //! Reads and writes of one register, with and without faults.
 
 use cellswarm_protocol::{Message, RegisterMessage};
+use cellswarm_types::flow_control::FAILURE_TIMEOUT;
 use cellswarm_types::{ErrorCode, Operation, PeerStatus};
 
 use crate::cluster::*;
@@ -89,6 +90,17 @@ fn host_with_a_failed_disk_loses_the_cell() {
     let record_count = cluster.nodes[0].environment.log.len();
     assert_eq!(cluster.call(0, "append", "b").as_deref(), Ok("ab"));
     assert_eq!(cluster.nodes[0].environment.log.len(), record_count);
+}
+
+/// The host answers pings, so without its answer each voter would wait for its own query's timeout.
+#[test]
+fn host_with_a_failed_disk_tells_the_voters_that_it_claims_nothing() {
+    let mut cluster = ScriptedCluster::with_active_host();
+    cluster.nodes[0].environment.has_disk_failure = true;
+    let started_at = cluster.nodes[7].environment.now;
+    assert_eq!(cluster.call(7, "append", "b").as_deref(), Ok("ab"));
+    let elapsed = cluster.nodes[7].environment.now - started_at;
+    assert!(elapsed < FAILURE_TIMEOUT, "failover took {elapsed:?} of simulated time");
 }
 
 #[test]
