@@ -176,3 +176,19 @@ The limit is 1%. The only variant with a margin slows every repair, and lost red
 
 `shared-uplink.toml`, with a queue of 100 ms, ran three times on six reserved cores with the profile-guided build of 8c976ad7. The rate was back after 1.0 to 1.25 s, and the latency after 3.0 to 3.5 s.
 From 5 s after the heal, 0.70 to 0.86% were late, against 0.59 to 0.86% before the fault. The worst windows had 0.75, 0.97 and **1.09%**; each has only 11,000 to 18,000 messages.
+
+## The last runs
+
+The question was where heals and blackouts stand without a starved VM. The profile-guided build of b37f41a7 ran `device-site.toml` without cards on 300 boards, alternately with each fault.
+The 12 VMs were chosen from 14 by a probe of CPU speed and steal time. In the runs they had at most 6% steal time, and needed 3.1 to 10.5 ms for the fixed task.
+
+| Fault | Median, s | p99 | Worst | Answers over 5 s |
+| --- | --- | --- | --- | --- |
+| Heal | 0.94; 0.99; 0.97 | 1.42; 1.51; 1.58 | 2.76; 3.10; 2.75 | None of 27,932 |
+| Blackout | 1.12; 1.14; 1.17 | 3.53; 3.62; 3.64 | **6.30; 5.67;** 4.58 | 2; 1; 0 of 54,649 |
+| Its strip loss | 1.17; 1.20; 1.18 | 3.19; 3.19; 3.20 | 4.05; 3.99; 3.91 | None |
+
+**Both targets are still missed, and two of three blackouts broke the 5 s.** No change of this build was aimed at a heal, so its gain comes from the VMs and from less CPU time per message, in unknown parts. Only two to five answers of each heal took over 2.5 s.
+
+In the third blackout, 8% of the answers took over 3 s, which fits the rollback check of 2.4 s. The answers over 5 s were not traced again; the earlier ones had two waits for that check.
+The first blackout also failed the relay check, with one skipped value of 4,289. It was not traced either.
