@@ -301,7 +301,7 @@ The profiles are single runs on 15 boards, with a `quick` build of 0082cf4d, whi
 With the bounds, the boards with most devices were the late ones, and 4,700 cells were taken over without a fault. One run each cannot show whether the bounds caused that, so **compare the two builds again before relying on them.**
 An earlier run met 50% steal time from its third reboot on, and answered almost nothing after the ninth. All acknowledged writes were verified in these three, and no node was killed.
 
-Next: let a board that has far more devices than the mean disconnect some, and size the value cache for a successor's share. Neither is built.
+[Later runs](reboots.md) found the causes in the testbed's devices and in the value cache.
 
 ## The cascade's causes
 

@@ -6,7 +6,8 @@ In [two hours with reboots](company.md#two-hours-with-reboots), the boards' shar
 
 The testbed's devices know every board's own address, and choose a random live one after a failure. That is not the documented set-up with one floating address per device, in which
 the devices return with their address. It is like the other documented one, a DNS name that lists all addresses, except that those of the testbed choose only among the boards that their thread has used lately.
-So a lost board's 30 devices go to about four boards, which is harder than DNS. The workload is unchanged.
+So a lost board's 30 devices go to about four boards, and **a board without devices gets none** until others stop answering. No documented set-up behaves so, and shedding cannot refill a board in it.
+The load key `use_all_addresses` now models DNS. [The runs](reboots.md) have both models.
 
 ## Options
 
@@ -24,6 +25,14 @@ that utilization is 0.10 at 40% of the quota, and jumps to 0.3 to 0.9 only in a 
 So a node now remembers a shortage for an hour, and compares itself with 12 random peers once a minute.
 
 The same run showed that devices cost less than we thought: 50 devices took 90 ms of CPU a second, and 10 took 66.
+
+## Devices that reach only some boards
+
+The first version took the mean over all peers. With the testbed's old devices, every board that had some was then above it, and passed them to the others that had some.
+A pause that grows while a node's connections do not fall stopped that in a model. But a pausing node collected the others' devices, 67 against a mean of 30, so it was not committed.
+The mean now omits the peers without devices.
+
+A board that has never been short of CPU sheds nothing. In a profile-guided run on a fast VM, one such board kept 75 devices at 42% of its quota, without late messages.
 
 ## What a planned disconnect can lose
 

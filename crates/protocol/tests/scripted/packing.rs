@@ -117,13 +117,28 @@ fn packed_cells_are_taken_over_repaired_and_handed_back_without_requests() {
     assert_eq!(list_awake_nodes(&cluster), [0; 0]);
 }
 
-#[test]
-fn failover_of_many_cells_wakes_a_bounded_number_of_replicas() {
-    const CELL_COUNT: usize = 14_000;
+const LARGE_CELL_COUNT: usize = 14_000;
+
+fn create_large_cluster_with_failed_host() -> ScriptedCluster {
     let mut cluster = create_packing_cluster();
-    create_cells(&mut cluster, CELL_COUNT);
+    create_cells(&mut cluster, LARGE_CELL_COUNT);
     cluster.nodes[0].is_running = false;
     cluster.set_status(0, PeerStatus::Down);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue: cells still have no host")]
+fn known_issue_failover_of_very_many_cells_is_paced() {
+    let mut cluster = create_large_cluster_with_failed_host();
+    cluster.run_for(2000);
+    let hosted_count = count_hosted_cells(&cluster, 1) as usize;
+    assert!(hosted_count >= LARGE_CELL_COUNT, "known issue: cells still have no host");
+}
+
+#[test]
+fn failover_of_many_cells_wakes_a_bounded_number_of_replicas() {
+    let mut cluster = create_large_cluster_with_failed_host();
     let mut max_awake_count = 0;
     for _ in 0..100 {
         cluster.run_for(100);
@@ -133,7 +148,7 @@ fn failover_of_many_cells_wakes_a_bounded_number_of_replicas() {
                 max_awake_count.max(statistics.replica_count - statistics.packed_replica_count);
         }
     }
-    assert_eq!(count_hosted_cells(&cluster, 1), CELL_COUNT as u64 + 1);
+    assert_eq!(count_hosted_cells(&cluster, 1), LARGE_CELL_COUNT as u64 + 1);
     let ballot_count = cluster.nodes[2].protocol.get_statistics().ballots_total;
     assert_eq!(ballot_count, 0, "the second successor must leave the cells to the first");
     // A voter may not have packed one wave of 4,096 when the successor starts the next.
