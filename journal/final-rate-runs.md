@@ -68,3 +68,126 @@ The simulation sends 800 messages/s to each of four cells of one host for 20 s. 
 | 0.8 ms | Over 20 | Over 20 | 3 to 7 |
 
 The test's first form, with 0.5 ms, also passed without the second change. It now has 0.8 ms.
+
+## Choosing the VMs
+
+36 VMs first ran 12 boards each at 800/s per board for 30 s. Five had 19 to 51% steal time and a fixed task of 12 to 18 ms, and **1.67% of that run's messages were late.** Six more had 8 to 15%.
+The full-size runs below have the other 25, with at most 4.7% and 3.5 to 7.5 ms. So they show boards that get their CPU time, and not a random sample of VMs.
+
+## Target B
+
+8c976ad7, built by `scripts/build-release`. 300 boards on 25 VMs, 240,000/s for 600 s, and a strip lost at 300 s. All 145 million acknowledged writes were verified, and no subscribed relay missed one of 1.4 million commands.
+
+| Late before; after the fault | Windows held | Worst window | Worst failover | µs per message | Peak MiB | GB a day |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.06; **1.50%** | 465 of 571 | **4.77%** | 1.56 s | 157 | 48.4 | 45 |
+
+**It is missed.** Until 470 s, with the strip down, no period of 10 s outside the failover had over 0.21% late. One VM then lost 57 to 66% of its time to other tenants, in nine of the last 13 periods:
+
+| Steal time of that VM | Periods | Its fixed task, ms | Late, %: all messages | Its devices' | The other VMs' devices' |
+| --- | --- | --- | --- | --- | --- |
+| 41 to 50% | 5 | 5 to 36 | 0.08 to 0.76 | 0.2 to 8.8 | 0.08 to 0.57 |
+| 57 to 66% | 9 | 22 to 66 | 3.4 to 5.8 | 65 to 99 | 0.3 to 2.2 |
+
+What stands in the way is that VM. It had 4% of the devices, and was idle for under a tenth of the time. Its load generator sent up to 1.6 s late, which counts as latency, and no node can shorten that.
+Its boards had 24 of the run's 32 verdicts, so their cells left and there was no cascade. Shedding devices could not help, because the testbed's devices reconnect to boards of their own VM.
+The other devices were still over 1% late in four of those periods, while cells moved or packets passed that VM's tunnel; the two causes were not separated.
+The budget of VM time did not permit a second run.
+
+Limits at the measured cost per message, for 143875324 answers in 600 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 65 | 393 | 366427 |
+| Sending, % of the link | 48 | 288 | 500048 |
+| Receiving, % of the link | 53 | 318 | 452113 |
+| Card busy, % of the time | 17 | 101 | 1424754 |
+
+Per board, 0 to 60 s; 540 to 600 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 61; 68 | 68; 78 | 74; 94 | 73 (23); 102 (2) |
+| Of that, the script | 7; 8 | 8; 9 | 10; 10 | 73 (23); 59 (9) |
+| Of that, main | 48; 53 | 53; 61 | 58; 77 | 73 (23); 102 (2) |
+| Of that, storage-commit | 4; 4 | 4; 5 | 5; 8 | 22 (22); 182 (7) |
+| Of that, maintenance | 1; 3 | 2; 4 | 2; 8 | 72 (22); 82 (7) |
+| Sending, % of the link | 46; 49 | 49; 59 | 54; 68 | 242 (17); 251 (1) |
+| Receiving, % of the link | 51; 54 | 53; 65 | 57; 71 | 242 (17); 102 (2) |
+| Card busy, % of the time | 16; 17 | 16; 19 | 18; 20 | 250 (0); 86 (11) |
+| Periods of 10 ms that exhausted the quota, % | 3; 5 | 8; 21 | 17; 71 | 272 (22); 82 (7) |
+| Waiting for reads, % of the time | 0; 1 | 0; 2 | 0; 4 | 128 (3); 82 (7) |
+| Syncing, % of the time, summed over threads | 75; 76 | 78; 79 | 81; 83 | 153 (3); 153 (3) |
+
+Phases of 29378 complete traces, of 29378 acknowledged ones, in ms:
+
+| Phase | Typical (p40 to p60) | Slowest 1% | Longest phase in the slowest 1% |
+| --- | --- | --- | --- |
+| Device to the ingress's event loop | 5.2 | 151.5 | 21% |
+| Waiting at the ingress | 0.0 | 129.2 | 10% |
+| Ingress to host | 9.9 | 78.0 | 13% |
+| Host's queue, load and handler | 0.7 | 16.2 | 2% |
+| Replication and syncs | 40.4 | 75.6 | 16% |
+| Host to ingress | 9.4 | 30.1 | 15% |
+| PUBACK to the device | 2.7 | 116.4 | 23% |
+| Sum | 68.3 | 597.0 | |
+
+Boards are busy for two thirds of their quota, so the run is within twice the limit of the links. Over half of the slowest 1% are from the starved VM's devices.
+
+## The usual load
+
+`device-site` on cards for 210 s, with the same build and VMs. The starved VM still had 57% steal time.
+
+| Figure | Target | Measured |
+| --- | --- | --- |
+| Late | 0.8% | 0.77%; 0.82% in the worst 30 s |
+| From a reading's arrival at its ingress to its relay, p99 | 150 ms | Under 150 ms: of 21,258 commands, 1.22% took over 125 ms and 0.51% over 150 |
+| CPU, of the quota | 15% | **15.5%.** The starved VM's boards used 36%, and the others 14.7%; each VM's median board 13 to 17%. |
+| Written per board and day | 8 GB | **11.1 GB,** and 9.5 in the last 120 s |
+
+The CPU was 17.5% before. No change since then saves that much, so the cause is probably faster VMs with fewer boards each. What stands in the way of the wear is the [cost in late messages](#a-smaller-padding-budget).
+
+Limits at the measured cost per message, for 2098306 answers in 210 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 16 | 33 | 64402 |
+| Sending, % of the link | 5 | 10 | 209486 |
+| Receiving, % of the link | 4 | 9 | 227633 |
+| Card busy, % of the time | 5 | 11 | 192913 |
+
+Per board, 0 to 60 s; 150 to 210 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 15; 15 | 17; 18 | 42; 39 | 232 (7); 232 (7) |
+| Of that, the script | 1; 1 | 2; 2 | 5; 5 | 107 (7); 107 (7) |
+| Of that, main | 11; 11 | 13; 14 | 29; 28 | 232 (7); 232 (7) |
+| Of that, storage-commit | 2; 2 | 2; 2 | 6; 6 | 232 (7); 232 (7) |
+| Of that, maintenance | 0; 0 | 0; 0 | 1; 1 | 257 (7); 207 (7) |
+| Sending, % of the link | 5; 5 | 5; 5 | 7; 6 | 250 (0); 276 (1) |
+| Receiving, % of the link | 4; 4 | 5; 5 | 13; 6 | 232 (7); 232 (7) |
+| Card busy, % of the time | 6; 5 | 6; 5 | 7; 5 | 232 (7); 111 (11) |
+| Periods of 10 ms that exhausted the quota, % | 0; 0 | 0; 0 | 9; 9 | 232 (7); 232 (7) |
+| Syncing, % of the time, summed over threads | 28; 27 | 28; 27 | 30; 28 | 107 (7); 61 (11) |
+
+## Faults at the usual load
+
+8c976ad7 as above, on the six VMs with more steal time. One run each, with 300 boards on cards. Every check passed.
+
+| Scenario | Late after the fault, % | Worst failover, s |
+| --- | --- | --- |
+| `device-site`, `strip-loss` | 0.75 | 0.77 |
+| `device-qos-0` | 0.40 of the commands | |
+| `two-strips` | Under 0.01 | 1.48 |
+| `reboot-wave` | Under 0.01 | 1.13 |
+| `uneven-labels` | 0.03 | 1.72 |
+| `repair` | 0.01. Every cell has five voters 23 s after the grace period, and the last move ends within 147 s. | 0.79 |
+
+`hot-cell-site` ran three times with each kind of fault, on 120 boards without cards and three of those VMs:
+
+| Fault | Result |
+| --- | --- |
+| The host's strip | 0.14; 0.10; 0.12% late before it, and 0.25; 0.14; 0.21% after. The worst failover takes 0.72; 0.70; 0.87 s. |
+| `three-way-partition` | The hot cell's rate is back after 0.75; 1.25; 0.75 s, and its latency after 1.75; 2.25; 1.75 s. The worst cell answers after 2.18; 1.78; 1.98 s. |
+| `ballot-fight` | After the worst heal, the rate is back after 0.25; 0.5; 0.25 s, and the latency after 5; 4; **6.75** s, which fails that check. One VM had 27; 19; 27% steal time. |
