@@ -134,6 +134,56 @@ Phases of 29378 complete traces, of 29378 acknowledged ones, in ms:
 
 Boards are busy for two thirds of their quota, so the run is within twice the limit of the links. Over half of the slowest 1% are from the starved VM's devices.
 
+## With rules
+
+b37f41a7, built by `scripts/build-release`, at 360,000/s for 600 s. A new VM replaced the starved one. The mean steal time was 2.3%, and the highest of any VM in 10 s was 35%.
+All 218 million acknowledged writes were verified, and no subscribed relay missed one of 2.2 million commands.
+
+| Late before; after the fault | Windows held | Worst window | Worst failover | µs per message | Peak MiB | GB a day |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.03; 0.06% | **571 of 571** | 0.10% | 1.69 s | 111 | 47.2 | 64 |
+
+**It is held.** The run still had 41 verdicts of degradation and 6,000 takeovers beside those of the lost strip. Their cause was not examined.
+
+Limits at the measured cost per message, for 215930823 answers in 600 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 70 | 417 | 517307 |
+| Sending, % of the link | 35 | 208 | 1038186 |
+| Receiving, % of the link | 44 | 263 | 820521 |
+| Card busy, % of the time | 22 | 130 | 1659533 |
+
+Per board, 0 to 60 s; 540 to 600 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 65; 71 | 74; 80 | 80; 88 | 257 (7); 282 (7) |
+| Of that, the script | 9; 9 | 10; 10 | 11; 12 | 257 (7); 72 (22) |
+| Of that, main | 49; 54 | 57; 61 | 60; 66 | 282 (7); 82 (7) |
+| Of that, storage-commit | 4; 4 | 5; 5 | 6; 6 | 94 (19); 283 (8) |
+| Of that, storage-load | 0; 0 | 0; 0 | 0; 1 | 299 (24); 83 (8) |
+| Of that, maintenance | 2; 4 | 2; 5 | 3; 7 | 257 (7); 233 (8) |
+| Sending, % of the link | 32; 37 | 33; 41 | 34; 48 | 63 (13); 72 (22) |
+| Receiving, % of the link | 41; 47 | 42; 52 | 44; 56 | 230 (5); 71 (21) |
+| Card busy, % of the time | 20; 22 | 20; 23 | 20; 26 | 39 (14); 254 (4) |
+| Periods of 10 ms that exhausted the quota, % | 5; 8 | 11; 17 | 27; 48 | 133 (8); 58 (8) |
+| Waiting for reads, % of the time | 0; 2 | 0; 2 | 0; 4 | 283 (8); 254 (4) |
+| Syncing, % of the time, summed over threads | 91; 93 | 92; 95 | 94; 99 | 280 (5); 69 (19) |
+
+Phases of 28930 complete traces, of 28930 acknowledged ones, in ms:
+
+| Phase | Typical (p40 to p60) | Slowest 1% | Longest phase in the slowest 1% |
+| --- | --- | --- | --- |
+| Device to the ingress's event loop | 5.8 | 45.0 | 23% |
+| Waiting at the ingress | 0.0 | 0.7 | 0% |
+| Ingress to host | 0.1 | 9.3 | 6% |
+| Host's queue, load and handler | 0.6 | 5.6 | 0% |
+| Replication and syncs | 40.5 | 56.9 | 43% |
+| Host to ingress | 0.1 | 6.2 | 2% |
+| PUBACK to the device | 1.1 | 26.6 | 25% |
+| Sum | 48.3 | 150.2 | |
+
 ## The usual load
 
 `device-site` on cards for 210 s, with the same build and VMs. The starved VM still had 57% steal time.
