@@ -40,7 +40,7 @@ It gains 4.7 ms. The late messages differ by less than their noise. The longer p
 
 ## A smaller padding budget
 
-The same scenario for 210 s with the plain build of ccd77682, one run each on its own pair of VMs. Wear is that of the last 90 s. A [longer run](flash-wear.md#bytes-that-buy-no-latency) has about 1 GB more, for checkpoints.
+The same scenario for 210 s with the plain build of ccd77682, one run each on its own pair of VMs. Wear is that of the last 90 s.
 
 | `--wear-budget-gb-per-day` | GB a day | p50; p99, ms | Late, % | Commands over 250 ms after the publish, % | Over 75 ms from the ingress, % |
 | --- | --- | --- | --- | --- | --- |
@@ -49,8 +49,15 @@ The same scenario for 210 s with the plain build of ccd77682, one run each on it
 | 4.5 | 7.1 | 76; 203 | 0.75 | 0.69 | 11 |
 | 3.5 | 6.8 | 86; 226 | 0.80 | 0.67 | 67 |
 
-The computation was right: 4.5 gives about 8 GB a day. It makes 9% more messages late, and over twice as many commands, because a commit with an event can borrow only 21 ms instead of 49.
-On 300 boards 0.78% were late already, of the permitted 0.8%. Lateness wins, so the default stays.
+Two runs of 1,020 s with b37f41a7 confirm that. They had 24 boards each, at the same time on one loaded machine. Both failed the check of windows around 600 s, with 1.74 and 1.18%.
+
+| Budget | GB a day: whole run; from 120 s | Late, % | Commands over 250 ms, % |
+| --- | --- | --- | --- |
+| **7** | 9.8; 9.5 | 0.68 | 0.22 |
+| 4.5 | 7.3; 6.9 | 0.75 | 0.82 |
+
+So 4.5 meets the goal of 8 GB, and 5.5 just reaches it, which is more than [we had computed](flash-wear.md#bytes-that-buy-no-latency). Either makes 7 to 10% more messages late, and at least twice as many commands.
+A commit with an event can then borrow 21 or 36 ms instead of 49. On 300 boards 0.77% are late already, of the permitted 0.8%. Lateness wins, so the default stays.
 
 ## Several hot cells
 
@@ -68,6 +75,9 @@ The simulation sends 800 messages/s to each of four cells of one host for 20 s. 
 | 0.8 ms | Over 20 | Over 20 | 3 to 7 |
 
 The test's first form, with 0.5 ms, also passed without the second change. It now has 0.8 ms.
+
+`several-hot-cells.toml` now passes every check. In three runs of b37f41a7 on one VM, 0.03% of the messages were late, and 0.38, 0.34 and 0.73% of the commands, where 1.6 to 3.8% had been.
+The first second is still late, which an expected-to-fail test shows.
 
 ## Choosing the VMs
 
@@ -143,7 +153,7 @@ All 218 million acknowledged writes were verified, and no subscribed relay misse
 | --- | --- | --- | --- | --- | --- | --- |
 | 0.03; 0.06% | **571 of 571** | 0.10% | 1.69 s | 111 | 47.2 | 64 |
 
-**It is held.** The run still had 41 verdicts of degradation and 6,000 takeovers beside those of the lost strip. Their cause was not examined.
+**It is held.** The run still had 41 verdicts of degradation and 6,000 takeovers beside those of the lost strip. 38 of the verdicts were on the VM with the slowest fixed task, 9.7 ms.
 
 Limits at the measured cost per message, for 215930823 answers in 600 s:
 
@@ -241,3 +251,89 @@ Per board, 0 to 60 s; 150 to 210 s:
 | The host's strip | 0.14; 0.10; 0.12% late before it, and 0.25; 0.14; 0.21% after. The worst failover takes 0.72; 0.70; 0.87 s. |
 | `three-way-partition` | The hot cell's rate is back after 0.75; 1.25; 0.75 s, and its latency after 1.75; 2.25; 1.75 s. The worst cell answers after 2.18; 1.78; 1.98 s. |
 | `ballot-fight` | After the worst heal, the rate is back after 0.25; 0.5; 0.25 s, and the latency after 5; 4; **6.75** s, which fails that check. One VM had 27; 19; 27% steal time. |
+
+## Against 0.5.0
+
+Three VMs each ran `target-b-small` with 18 boards for 20 s at rising rates, without a fault, alternately with a plain build of 83e167f and the profile-guided b37f41a7. The steps were 100 to 120 messages/s per board.
+
+| VM | Highest held rate per board: 0.5.0; new | Late at the next step, % | Ratio | p50 at 800/s, ms | µs per message at 920/s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1,040; 1,160 | 6.5; 1.09 | 1.12 | 62; 52 | 101; 107 |
+| 2 | 920; 1,160 | 10.1; 1.90 | 1.26 | 71; 51 | 140; 138 |
+| 3 | 800; 1,040 | 11.8; 1.14 | 1.30 | 73; 56 | 165; 136 |
+
+**On a small site the held rate is 1.26 times that of 0.5.0, and not twice.** At full size the [earlier runs](late-messages.md#against-050) suggested 1.5; they were not repeated.
+
+Plain builds of 83e167f and 80204698 also ran alternately on an otherwise idle 32-core VM, with 24 boards at 800/s for 25 s:
+
+| Build | µs per message | Packets | p50; p99, ms | Late, % |
+| --- | --- | --- | --- | --- |
+| 83e167f | 134; 141; 154 | 2.6 | 65 to 70; 157 to 181 | 0.07; 0.08; 0.19 |
+| 80204698 | 154; 145; 188 | 3.1; 3.1; 2.5 | 51; 121 to 123, in the first two | 0.04; 0.03; **26**, with 21% steal time |
+
+Below its capacity the new build takes **more** CPU per message, 1.09 times by the medians. It spends spare CPU on [shorter pauses](wake-ups-and-copies.md#decision), and its cost falls toward its capacity.
+
+## Peers
+
+The driver of `scripts/compare-peers` ran one round on nine quiet VMs, with the profile-guided b37f41a7 and a plain 0.5.0. The figures are thousands of held messages/s. The VM time ended before four runs of NATS and a second round.
+
+| Scenario | cellswarm | 0.5.0 | etcd | NATS | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| `loopback/devices` | 19.0 | 15.3 |  | 1.6 | 11.8 |
+| `boards-5/devices` | 13.5 | 13.5 |  | Not run |  |
+| `loopback/uniform` | 72.9 | 53.8 | 15.3 | 4.0 | 4.76 |
+| `loopback/zipf` | 112 | 98.7 | 41.5 | 5.9 | 2.71 |
+| `loopback/reads` | 166 | 128 | 45.3 | Not run | 3.67 |
+| `loopback/large` | 64.0 | 45.3 | 25.8 | 4.6 | 2.48 |
+| `loopback/hot` | 66.8 | 51.5 | 378 | 347 | **0.18** |
+| `boards-5/uniform` | 23.6 | 22.6 | 10.8 | 5.2 | 2.18 |
+| `boards-5/zipf` | 29.3 | 29.3 | 21.7 | 8.0 | **1.35** |
+| `boards-5/reads` | 112 | 108 | 47.3 | 4.6 | 2.38 |
+| `boards-5/large` | 21.7 | 22.6 | 11.8 | Not run | **1.83** |
+| `boards-5/hot` | 20.7 | 9.1 | 41.5 | 43.3 | **0.48** |
+| `boards-15/uniform` | 50.1 | 48.0 | 11.5 | 3.7 | 4.36 |
+| `boards-15/zipf` | 54.7 | 54.7 | 13.1 | Not run | 4.18 |
+| `boards-15/reads` | 238 | 124 | 46.0 | 11.0 | 5.19 |
+| `boards-15/large` | 48.0 | 48.0 | 12.0 | 4.2 | 4.00 |
+| `boards-15/hot` | 20.2 | 11.5 | 42.2 | 44.0 | **0.46** |
+
+**No ratio is worse than that of 0.5.0 in the same round, except by one step in `boards-5/large`.** Three alternating runs of fixed rates on a loaded machine did not separate the builds there: the new one held 21,700/s twice, and 0.5.0 once.
+Most ratios are lower than [in the round before](interface-timings.md#peers). On boards our rates are about the same, and etcd was faster on these VMs. In `loopback/devices` both of our builds had about half of their earlier rates.
+
+Failover had three rounds on six cores of a loaded machine. Each figure is their median, with the worst entity of any in parentheses.
+
+| Scenario | cellswarm | 0.5.0 | etcd | NATS | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| `loopback/kill` | 0.28 s (0.30) | 0.28 s (0.32) | 1.28 s (1.64) | 4.64 s (5.50) | 4.6 |
+| `loopback/stop` | 0.28 s (0.31) | 0.28 s (0.33) | 1.37 s (1.61) | 4.90 s (6.65) | 4.9 |
+| `boards-5/kill` | 0.28 s (0.31) | 0.29 s (0.36) | 1.12 s (1.22) | 4.69 s (5.32) | 4.0 |
+| `boards-5/stop` | 0.34 s (0.38) | 0.32 s (0.37) | 1.53 s (2.04) | 4.49 s (6.30) | 4.5 |
+| `boards-15/kill` | 0.32 s (0.36) | 0.34 s (0.37) | 1.42 s (2.43) | 4.19 s (5.87) | 4.4 |
+| `boards-15/stop` | 0.36 s (0.36) | 0.36 s (0.40) | 1.18 s (1.38) | 5.23 s (5.54), two runs | 3.3 |
+
+## Other scenarios
+
+The profile-guided b37f41a7, on one VM each.
+
+| Scenario | Result |
+| --- | --- |
+| `many-types` | Held: 0.38; 0.37; 0.37% late, with at most 43.6 MiB |
+| `gateway` at 2,000/s | Held: 0.61; 0.29; 0.16% late |
+
+`overload-strip-loss` and `device-overload-strip-loss` ran twice with ten boards. Two of the eight runs miss the required goodput of 80%.
+
+| Protocol; multiple | Capacity per second | Goodput in the worst second | Worst failover |
+| --- | --- | --- | --- |
+| Binary; 3 | 51,500; 51,400 | 97; 97% | 2.55; 2.09 s |
+| Binary; 10 | 39,500; 41,300 | **67**; 80% | **7.63**; **8.10** s |
+| MQTT; 3 | 36,000; 37,400 | 92; **74**% | 3.56; 2.29 s |
+| MQTT; 10 | 34,700; 34,300 | 93; 93% | 2.08; 2.34 s |
+
+The three and five cells that took over 5 s were above their fair share, which the check permits. At ten times the capacity, the load generator took half of that VM, and its fixed task was 1.6 times as slow.
+On twelve cores, two alternating runs gave 99 and 106% with failovers of 4.2 and 4.4 s, and 0.5.0 109 and 111% with 4.1 and 4.0 s.
+
+## Open
+
+- Target B without rules has not been held for 600 s. Run it again on VMs that stay under 40% steal time.
+- A device whose connection is shed can lose a publish that it has just sent. It gets no PUBACK for it, and the node reports the drop.
+- The ratio to 0.5.0 at full size, the peers' second and third round, `add-boards` and `peak-rate` were not run.
