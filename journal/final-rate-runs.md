@@ -56,7 +56,7 @@ Two runs of 1,020 s with b37f41a7 confirm that. They had 24 boards each, at the 
 | **7** | 9.8; 9.5 | 0.68 | 0.22 |
 | 4.5 | 7.3; 6.9 | 0.75 | 0.82 |
 
-So 4.5 meets the goal of 8 GB, and 5.5 just reaches it, which is more than [we had computed](flash-wear.md#bytes-that-buy-no-latency). Either makes 7 to 10% more messages late, and at least twice as many commands.
+So 4.5 meets the goal of 8 GB, and 5.5 just reaches it. That is less wear than [we had computed](flash-wear.md#bytes-that-buy-no-latency). Either makes 7 to 10% more messages late, and at least twice as many commands.
 A commit with an event can then borrow 21 or 36 ms instead of 49. On 300 boards 0.77% are late already, of the permitted 0.8%. Lateness wins, so the default stays.
 
 ## Several hot cells
@@ -254,7 +254,7 @@ Per board, 0 to 60 s; 150 to 210 s:
 
 ## Against 0.5.0
 
-Three VMs each ran `target-b-small` with 18 boards for 20 s at rising rates, without a fault, alternately with a plain build of 83e167f and the profile-guided b37f41a7. The steps were 100 to 120 messages/s per board.
+Three VMs each ran `target-b-small` with 18 boards for 20 s at rising rates, without a fault, alternately with a plain build of 83e167f and the profile-guided b37f41a7. The steps were 120 messages/s per board.
 
 | VM | Highest held rate per board: 0.5.0; new | Late at the next step, % | Ratio | p50 at 800/s, ms | µs per message at 920/s |
 | --- | --- | --- | --- | --- | --- |
