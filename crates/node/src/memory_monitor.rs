@@ -219,11 +219,15 @@ fn read_kibibyte_field(path: &Path, name: &str) -> Option<u64> {
 }
 
 #[cfg(all(test, target_os = "linux"))]
-mod tests {
+pub(crate) mod tests {
     use super::*;
+
+    /// Tests share a process, so those that allocate or measure megabytes take turns.
+    pub static HEAP_LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
 
     #[test]
     fn repeated_samples_follow_an_allocation() {
+        let _guard = HEAP_LOCK.lock();
         let initial_bytes = measure_process("self").anonymous_bytes;
         let _block = std::hint::black_box(vec![1_u8; 64 << 20]);
         for pid in ["self".into(), std::process::id().to_string()] {
