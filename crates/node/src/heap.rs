@@ -86,7 +86,6 @@ mod tests {
 
     #[test]
     fn split_leaves_no_huge_page_whose_released_part_would_stay_charged() {
-        let _guard = crate::memory_monitor::tests::HEAP_LOCK.lock();
         let block = std::hint::black_box(vec![1_u8; 8 << 20]);
         let start = (block.as_ptr() as usize).next_multiple_of(2 << 20);
         let range = start..start + (4 << 20);

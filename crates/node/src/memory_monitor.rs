@@ -219,15 +219,19 @@ fn read_kibibyte_field(path: &Path, name: &str) -> Option<u64> {
 }
 
 #[cfg(all(test, target_os = "linux"))]
-pub(crate) mod tests {
+mod tests {
     use super::*;
 
-    /// Tests share a process, so those that allocate or measure megabytes take turns.
-    pub static HEAP_LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
-
+    /// Runs in a process of its own, because the other tests allocate too.
     #[test]
     fn repeated_samples_follow_an_allocation() {
-        let _guard = HEAP_LOCK.lock();
+        const CHILD_VARIABLE: &str = "CELLSWARM_TEST_CHILD";
+        if std::env::var_os(CHILD_VARIABLE).is_none() {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.arg("repeated_samples_follow_an_allocation").env(CHILD_VARIABLE, "1");
+            let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
+            return assert!(output.contains("ok. 1 passed"), "{output}");
+        }
         let initial_bytes = measure_process("self").anonymous_bytes;
         let _block = std::hint::black_box(vec![1_u8; 64 << 20]);
         for pid in ["self".into(), std::process::id().to_string()] {
