@@ -1,5 +1,7 @@
 # Holding the company
 
+The latest run of target A is [at the end](#1000-boards-again).
+
 ## Questions for several machines
 
 Written before the runs. Ninety-six boards need 19 cores for their quotas alone.
@@ -366,3 +368,83 @@ The return of the cells left 0.14% late, the worst failover took 2.8 s, and the 
 
 Its limit of 256 writes per board in flight is shared by all boards, so the unanswered ones collect at the slowest: up to 16,000 per board of one slow VM among 64 (computed).
 The rate now falls while over 0.5% of the writes take 500 ms. On six VMs it still reaches 50,000 a second each. The connections of the setup close afterwards, except the one per machine that times the failover.
+
+## 1,000 boards again
+
+**Target A is missed. The boards held 400,000 messages/s for 660 s, and the strip loss then killed 961 of the other 975 nodes for memory, most within 20 s.** The run was stopped at 735 s.
+No reply was wrong, but the final counters could not be read, so nothing shows that every write survived. Fourteen relay commands did not reach a connected relay; when was not traced.
+
+One run of `target-a.toml`, with a profile-guided build of b37f41a7, on 64 VMs of 8 cores. They were the fastest of 70 in a probe. One had 14% steal time and the others at most 5%, and the fixed task took 3.4 to 11.9 ms.
+**The aging was ended after 660 s of real time,** at a mean age of 2,690 s instead of 3,600. The cells of the slowest machine had 940. It ran at about 25,000 writes a second per VM, and did not collapse.
+
+### Where the time goes
+
+Before the fault, 0.16% were late, and 0.62% in the worst 30 s of the timeline. In the median machine and quarter second, the typical request took 69 ms and the slowest 1% took 155. Requests were not traced.
+At 575 s two boards of one VM declared `slow_cpu`. That is the trigger of the first collapse, and now cost 1.3% for one sample, with no kill.
+
+Limits at the measured cost per message, for 263,623,075 answers in 659 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 56 | 370 | 713,000 |
+| Sending, % of the link | 30 | 199 | 1,323,000 |
+| Receiving, % of the link | 32 | 212 | 1,244,000 |
+| Card busy, % of the time | 13 | 88 | 2,995,000 |
+
+Per board, 0 to 60 s; 599 to 659 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 55; 55 | 67; 65 | 81; 78 | 350 (30); 30 (30) |
+| Of that, the script | 6; 6 | 7; 7 | 8; 8 | 798 (30); 374 (54) |
+| Of that, main | 43; 44 | 52; 51 | 62; 59 | 254 (62); 606 (30) |
+| Of that, commits | 3; 3 | 4; 4 | 5; 5 | 232 (40); 30 (30) |
+| Of that, loads | 0; 0 | 0; 0 | 1; 11 | 798 (30); 899 (3) |
+| Of that, maintenance | 3; 3 | 5; 5 | 10; 9 | 40 (40); 127 (63) |
+| Sending, % of the link | 30; 30 | 31; 31 | 33; 33 | 986 (26); 305 (49) |
+| Receiving, % of the link | 32; 32 | 33; 33 | 36; 35 | 254 (62); 899 (3) |
+| Card busy, % of the time | 14; 13 | 17; 15 | 21; 34 | 99 (35); 3 (3) |
+| Periods of 10 ms that exhausted the quota, % | 3; 3 | 8; 7 | 38; 33 | 286 (30); 899 (3) |
+| Waiting for reads, % of the time | 2; 1 | 4; 3 | 8; 33 | 286 (30); 899 (3) |
+| Syncing, % of the time, summed over threads | 55; 54 | 57; 56 | 62; 61 | 213 (21); 553 (41) |
+
+Boards compute for just over half of their quota, and otherwise wait for messages. The last ones are on the slowest VM (30), on that with most steal time (62), or are taking their cells back (3 and 899).
+
+### The collapse at the strip loss
+
+**The boards began it with almost no memory to spare.** The mean board had 32.0 MiB of heap, flat for all 660 s, beside **21.5 MiB of executable.** Pressure begins at 33.5 then, and the boards of the one VM that I watched entered it every 20 s.
+I had assumed an executable of 15 MiB. The 96 boards that passed mapped 18.7, and their top board had 5.7 MiB less in all, ballast included. So that run did not test this state, which was my mistake.
+Their nodes had been restarted after the creation of the cells, and had another build; which of these explains the executable is not known.
+
+The figures are means per board. The nodes' metrics are up to 2 s old, and a kill's time is that of its node's last log line.
+
+| s | Late, % | Waiting requests | Members that a board thinks alive | Gossip, KB/s | CPU, % of the quota | Event |
+| --- | --- | --- | --- | --- | --- | --- |
+| 659 | 0.1 | 25 | 1,000 | 0.08 | 56 | 25 boards lose power at 660 s. |
+| 663 | 32 | 183 | 974 | 2 | 65 | 100 boards exhaust their memory by 664 s. The first is killed at 663.3 s. |
+| 665 | 39 | 368 | 939 | 22 | 76 | 15,334 of the 49,971 lost cells have answered. About five nodes are dead. |
+| 669 | 89 | 686 | 867 | 111 | 93 | 5% of the kills have happened. |
+| 671 | 98 | 1,017 | 826 | 123 | 91 | Devices leave their boards, and their subscriptions are refused. |
+| 677 | 100 | | | | | Half of the kills have happened, and 90% by 680 s. |
+
+- **The kernel's reports are all alike.** In 866 of them, the median cgroup had 39.5 MiB of anonymous memory, 2.25 of kernel objects and 0.5 of shared memory. At most 0.1 MiB were dirty, and no huge page was left charged.
+  So a kill comes 2.0 MiB beyond exhaustion. The median node's log ends 1.7 s after its first exhaustion, which is time enough for many samples: **the steps at exhaustion do not stop the growth.**
+  The load thread met the limit in 414 cases, the main thread in 331, and maintenance in 96.
+- **Most victims were no successors of the strip.** A device publishes to 67 cells, so the unavailable ones fill the windows of nearly all devices. A waiting publish takes about 2 KB (from a heap profile), so 1,000 of them take a third of the headroom.
+- **Gossip spreads the overload.** At 665 s a board thought 61 members dead, when about 30 were. Gossip then rose to 1,400 times its usual bytes, while nearly all boards reached their quota. Its share of the CPU was not measured. Ninety-six boards cannot show this.
+
+### What stands in the way
+
+| Figure | Target | Measured | Obstacle |
+| --- | --- | --- | --- |
+| Held | 1,200 s | 660 s | 5.5 MiB from the usual heap to exhaustion and 2 more to a kill, where a successor grows by 6 to 8 |
+| Worst failover | 2 s | 8,266 of 49,971 cells within 2 s, and 31,298 never | The same. With memory to spare it is [the successor's CPU](takeover-cost.md#what-stands-in-the-way-of-2-s): 2.8 s on 96 boards. |
+| Reads per message | 0.2 | 0.02 | Met before the fault |
+| Written per day | 35 GB | 35.6, and 35.0 in the last five minutes | Marginal. Up to 7 GB are [padding](#wear). |
+
+What to do next, in this order:
+
+1. Make exhaustion a hard stop: an exhausted node starts no load, no fold and no further publish of a device while it is beyond the threshold. Test it with the heap profile of a node that is killed.
+2. Find the 6 MiB that the executable maps beyond the budget's 16, after a first start. The testbed charges them all, where a real kernel would evict the unused ones.
+3. Bound gossip's CPU, and stop suspecting peers that are only saturated. A simulation of 1,000 boards with a CPU model can show that.
+4. Let the testbed restart a killed node, as a service manager does. The check would still fail, but the run would show whether the site recovers.
