@@ -154,6 +154,7 @@ today's.
 - [Check of canaries and queries](canary-check.md): with modules and `stateVersion`, by a model that did not write them.
 - [Check of cell features](cell-features-check.md): deferred replies, history, causes, devices and the audit log, by a model that did not write them.
 - [Check of the changes to the core](core-changes-check.md): the store, takeovers and the executable's layout, by a model that did not write them.
+- [The last check of the promises](final-check.md): histories, boards and random schedules on the final code, and a failover that a stalled disk delayed.
 - [Check of publishes and rooms' commands](once-in-order-check.md): the sender log and the order of PUBACKs, by a model that did not write them.
 - [Check of the packages](packages-check.md): with earlier releases, 32-bit ARM and the dashboard, by a model that did not write them.
 - [Structure](structure.md): names, and the split of `Control` and `Transaction`.
