@@ -41,10 +41,25 @@ and 2,000 fill the cache. Each of a successor's 333 further cells displaced a wh
 | ccd7768, plain | Sticky | 15; 200 | 0.25 to 39%. Six periods exceeded 1%; 2,294 of 3,091 windows held. | Over 110 |
 | Final, stopped at 1,770 s | Sticky | 11; 160 | 0.10 to 0.43% after nine; then 3.1 and 5.7% | 144 |
 | 8c976ad7, profile-guided, stopped at 1,530 s | DNS | 10; 160 | 0.09 to 0.11%; every window held | 75 |
+| **Final** | DNS | 15; 160 | **0.09 to 0.12%; all 2,401 windows held,** the worst with 0.20% | 67 |
 
 The stopped runs did not check their counters. No node was killed in any. With ccd7768, the peak was 56.7 MiB, the worst failover 13.9 s, and 2 of 185,116 relay values did not reach a connected relay.
 
 **Sticky devices still break the load,** once five or six boards carry all 450. `company-reboots.toml` now has DNS devices, so its figures do not compare with [the earlier two hours](company.md#two-hours-with-reboots).
+
+The last row lasted 2,430 s. All 14.6 million acknowledged writes were verified, the peak was 53.1 MiB, and a board wrote 37 GB a day.
+**One failover took 5.02 s, which fails that check;** the others took 2.2 to 4.3 s. Nodes shed 473 connections. Outside the failovers, 170 publishes got no acknowledgement, probably those that crossed such a close.
+One of 145,714 relay values was missed while its relay had no connection.
+
+| From s | Late, % | CPU, % of the quota | Reads per message | Top MiB | Mean heap, MiB | Files, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150 | 0.10 | 66 | 0.05 | 51.4 | 27.8 | 530 |
+| 630 | 0.10 | 63 | 0.02 | 50.5 | 27.7 | 460 |
+| 1,110 | 0.10 | 67 | 0.01 | 52.9 | 28.1 | 400 |
+| 1,590 | 0.09 | 60 | 0.01 | 52.8 | 27.6 | 460 |
+| 2,070 | 0.09 | 64 | 0.01 | 51.4 | 27.5 | 480 |
+
+Each row is 30 s; the heap and the files are from a sample within 150 s. No DNS run was made without shedding, so its gain is not separated from that of the device model.
 
 ## Where the growth with age ends
 
@@ -63,7 +78,7 @@ For two minutes after an aging, folds catch up, and a board writes 62 GB a day i
 
 ## From power-on to voting
 
-From the start of the process until its log had ten new records, polled through `/metrics` about every 100 ms: **0.97 to 1.62 s in 22 reboots**, with about 10,000 replicas on a card. The card does not charge for the executable.
+From the start of the process until its log had ten new records, polled through `/metrics` about every 100 ms: **0.97 to 1.83 s in 26 reboots**, with about 10,000 replicas on a card. The card does not charge for the executable.
 
 ## What remains
 
