@@ -380,7 +380,7 @@ One run of `target-a.toml`, with a profile-guided build of b37f41a7, on 64 VMs o
 ### Where the time goes
 
 Before the fault, 0.16% were late, and 0.62% in the worst 30 s of the timeline. In the median machine and quarter second, the typical request took 69 ms and the slowest 1% took 155. Requests were not traced.
-At 575 s two boards of one VM declared `slow_cpu`. That is the trigger of the first collapse, and now cost 1.3% for one sample, with no kill.
+At 575 s two boards of one VM declared `slow_cpu`. Two degraded boards had begun the first collapse. They now made 1.2 to 2.4% late for 8 s, with no kill.
 
 Limits at the measured cost per message, for 263,623,075 answers in 659 s:
 
@@ -432,6 +432,10 @@ The figures are means per board. The nodes' metrics are up to 2 s old, and a kil
   The load thread met the limit in 414 cases, the main thread in 331, and maintenance in 96.
 - **Most victims were no successors of the strip.** A device publishes to 67 cells, so the unavailable ones fill the windows of nearly all devices. A waiting publish takes about 2 KB (from a heap profile), so 1,000 of them take a third of the headroom.
 - **Gossip spreads the overload.** At 665 s a board thought 61 members dead, when about 30 were. Gossip then rose to 1,400 times its usual bytes, while nearly all boards reached their quota. Its share of the CPU was not measured. Ninety-six boards cannot show this.
+
+**Ninety-six boards reproduce the first kills in 7 minutes,** in one run of the same build with 6 MiB of ballast, from a first start, on disks aged for 1,400 s or more. The executable mapped 19.9 MiB.
+Before the strip loss 0.16% were late, and afterwards 44%, with no recovery in 45 s. Thirty-one boards exhausted their memory, and three were killed. All three were on a VM whose fixed task took 21 ms against 5,
+so that run does not separate the memory from the CPU. The kills did not spread. Its counters were not checked either, and 26 relay commands did not reach a connected relay.
 
 ### What stands in the way
 
