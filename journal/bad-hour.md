@@ -162,3 +162,62 @@ Two pairs of simultaneous runs had 24 boards with 830 cells each, and one cell w
 | The median board's | 53; 54 | 51; 54 |
 | That host's periods that exhausted the quota, % | 28; 26 | 14; 15 |
 | Worst 30 s of the run, % late | 0.42; 0.83 | 0.40; 0.51 |
+
+## The whole hour
+
+One run of `target-c.toml` as it is, with request traces, on 300 boards and the profile-guided build of 8c976ad7. The 20 VMs were chosen from 25 by a probe of CPU speed and steal time.
+They then had 1 to 5% steal time, except one with 16%, and up to 59% for 10 s. All 109.6 million acknowledged writes were verified, no node was killed, and no relay skipped one of 1.1 million commands.
+
+**Target C is missed. Three checks failed.**
+
+| | Measured | Required |
+| --- | --- | --- |
+| Late before; after the strip loss | 0.56; 0.55% | 1% |
+| Windows of 30 s that were held | **3,533 of 3,571;** the worst had 1.20%, and the median 0.53% | All |
+| Degraded hosts with 95% on time after 5 s | **534 of 548** | All |
+| Five voters after the grace period; the last move | 22.6 s; **1,299 s** | 300 s |
+| Failover: median; p99; worst | 1.03; 1.88; 2.71 s | 5 s |
+| Peak memory; writes per board | 57.3 MiB; 14.3 GB a day | 64; 16 |
+
+The windows that start after the peak's first seconds were held, with the strip loss. So were the strip's return (0.71%) and the repair (0.62%). Two degradations of the hottest cell's replicas caused all 38 others:
+
+- **11 windows, up to 1.20%.** One of its followers, and so a proxy, got a link of 256 kbit/s at 1,200 s, as the peak began. 6,600 messages of the VM with that cell's devices were late within 7 s.
+  Its ingresses probably kept that proxy until the verdict. Leaving a proxy after one timeout is the next thing to try.
+- **27 windows, up to 1.08%.** Its host got 40% loss at 3,040 s, and lost the cell after 3.2 s. The target exempts those 5 s, but the testbed does not: it counts a cell toward its first replica,
+  and a hot cell does not return there. The check was left as it is. It needs each cell's actual host at an onset.
+
+Eleven of the 14 degraded hosts had a quarter of the CPU, and 6 to 14% of their cells' messages stayed late. The shorter runs with slower builds had no such failure, so a faster build probably stays below the utilization of the verdict.
+The others had 40% loss (35% late), slow syncs (13%) and a slow link (9%). None was traced. Nor were the 24,713 reconfigurations; the late ones may be the optional moves, of which a host starts one per second.
+
+| Resource, for 109,456,827 answers in 3,600 s | Mean use, % | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, of the quota | 26 | 941 | 116,369 |
+| Sending, of the link | 11 | 392 | 279,198 |
+| Receiving, of the link | 11 | 391 | 280,217 |
+| Card busy | 7 | 240 | 456,352 |
+
+The least time is the mean use times the duration.
+
+| Per board, first; last minute, % | Half of the boards | 90% | The last |
+| --- | --- | --- | --- |
+| Computing, of the quota | 25; 24 | 35; 37 | 51; 53 |
+| Of that, the event loop | 19; 18 | 27; 29 | 39; 51 |
+| Of that, the script | 3; 3 | 5; 4 | 12; 8 |
+| Sending, of the link | 10; 9 | 15; 17 | 27; 28 |
+| Card busy | 7; 7 | 8; 8 | 23; 21 |
+| Periods of 10 ms that exhausted the quota | 0; 0 | 1; 1 | 30; 29 |
+| Waiting for reads | 0; 1 | 1; 2 | 7; 8 |
+| Syncing, summed over threads | 32; 31 | 34; 34 | 187; 227 |
+
+Most boards wait for input. In the first minute, the last ones were the hottest cell's host and a proxy, and degraded boards.
+
+| Phase of 28,676 traces | Typical, ms | Longest phase in the slowest 1% |
+| --- | --- | --- |
+| Device to the ingress's event loop | 5.4 | 68% |
+| Waiting at the ingress | 0.0 | 13% |
+| Ingress to host | 8.4 | 6% |
+| Host's queue, load and handler | 0.4 | 1% |
+| Replication and syncs | 44.3 | 3% |
+| Host to ingress | 8.3 | 6% |
+| PUBACK to the device | 1.1 | 2% |
+| Sum; that of the slowest 1%, with the devices of degraded boards, is 4.0 s | 67.9 | |
