@@ -1,6 +1,6 @@
 # Boards that reboot for hours
 
-## Questions for borrowed machines
+## Questions for several machines
 
 1. Do 15 boards at the company's density stay flat through 15 reboots, with and without shedding and a larger cache?
 2. Where do the reads and the maintenance that rise with a disk's age end?
