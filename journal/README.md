@@ -121,7 +121,8 @@ today's.
 - [The path of a publish](publish-path.md): why a direct path gains little, and what an idle board costs.
 - [CPU per message](cpu-per-message.md): cache misses, the allocation cache, prefetching and fewer polls.
 - [Wake-ups and copies](wake-ups-and-copies.md): what a board sends, the length of its pause, and early copies of requests.
-- [The company](company.md): why 2,000 cells per board collapsed after a strip loss or a reboot.
+- [The company](company.md): why 2,000 cells per board collapsed after a strip loss or a reboot, and what still stops 1,000 boards.
+- [Reboots](reboots.md): fifteen reboots, the value cache, and where the growth with age ends.
 - [A bad hour](bad-hour.md): why messages are late beside degraded boards and after outages.
 - [The cost of a takeover](takeover-cost.md): 2,000 cells at once, and a preload that failed.
 - [Heals and blackouts](heals-and-blackouts.md): what the last cells waited for.
@@ -157,6 +158,8 @@ today's.
 - [The last check of the promises](final-check.md): histories, boards and random schedules on the final code, and a failover that a stalled disk delayed.
 - [Check of publishes and rooms' commands](once-in-order-check.md): the sender log and the order of PUBACKs, by a model that did not write them.
 - [Check of the packages](packages-check.md): with earlier releases, 32-bit ARM and the dashboard, by a model that did not write them.
+- [Check of devices](device-check.md): shedding, bridges and histories, by a model that did not write them.
+- [Check of the manual](manual-check.md): its names, limits and guides against the code, by a model that wrote neither.
 - [Structure](structure.md): names, and the split of `Control` and `Transaction`.
 - [Target runs](target-runs.md): the company, the highest rate and a bad hour, and where the time goes.
 - [Device path](device-path.md): MQTT and TypeScript under a CPU quota.
