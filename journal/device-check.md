@@ -15,7 +15,7 @@ and recorded commands and publishes under faults. All runs used processes on one
 
 ## Histories
 
-No run repeated a command at QoS 2, reordered one, or lost one without a report. Each had MQTT 3.1.1 and 5, QoS 1, and both kinds of QoS 2 client, while nodes were killed, paused and cut off.
+No run of this table repeated a command at QoS 2, reordered one, or lost one without a report. Each had MQTT 3.1.1 and 5, QoS 1, and both kinds of QoS 2 client, while nodes were killed, paused and cut off.
 A *forced* build had a temporary change that sheds each idle connection about every 4 s, also in a cut-off room. Nine runs, with 119,452 executions, used the last code before the release.
 
 | Check | Runs | Executions | Missing doses of persistent sessions |
@@ -32,6 +32,17 @@ A *forced* build had a temporary change that sheds each idle connection about ev
 - An unmodified node sheds nothing while it is cut off, or for 15 s after a member has returned. In those runs with faults, only the first round shed connections.
 - `publish_history.py`, forced, with seed 9007: 31,344 publishes ran once and in order through 1,441 shed connections.
 - The simulation of delivery had no violation with seeds 500,000 to 519,999.
+
+### Four more roaming runs
+
+The profile-guided b37f41a7 then ran the roaming history with seeds 7113, 9104, 9201 and 9202, side by side, with 31,035 executions. **One of them reordered a command.**
+
+- **Seed 9201.** A persistent MQTT 5 session with a QoS 2 wildcard got the retained value number 15 of a cell on two connections, while a zone was cut off. A connection just after the heal
+  then executed that cell's earlier `rinse`, number 14. The devices keep adding and removing the filter of `rinse`. So the first two connections probably used a copy of the session that lacked
+  it, and passed the command without a report; the same device had such a report for another cell. That was not traced, and no test shows it.
+- **Missing doses.** Seed 9104 missed 41 of one device, and 9201 missed 49 of three, at QoS 1 and 2, with and without a wildcard. Most reports say that a later event passed the command while the session's filters or routes were unconfirmed.
+
+Next: draw rule changes and roaming between zones in the simulation of delivery, which has one zone.
 
 TLS, floating addresses, slow disks and 32-bit boards were not part of these runs. The new checker's own test shows that it finds each kind of violation.
 
