@@ -42,7 +42,7 @@ The profile-guided b37f41a7 then ran the roaming history with seeds 7113, 9104, 
   it, and passed the command without a report; the same device had such a report for another cell. That was not traced, and no test shows it.
 - **Missing doses.** Seed 9104 missed 41 of one device, and 9201 missed 49 of three, at QoS 1 and 2, with and without a wildcard. Most reports say that a later event passed the command while the session's filters or routes were unconfirmed.
 
-Next: draw rule changes and roaming between zones in the simulation of delivery, which has one zone.
+Next: draw rule changes and roaming between zones in the simulation of delivery, whose connections all belong to one zone.
 
 TLS, floating addresses, slow disks and 32-bit boards were not part of these runs. The new checker's own test shows that it finds each kind of violation.
 
