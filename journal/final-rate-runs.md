@@ -102,7 +102,6 @@ The full-size runs below have the other 25, with at most 4.7% and 3.5 to 7.5 ms.
 What stands in the way is that VM. It had 4% of the devices, and was idle for under a tenth of the time. Its load generator sent up to 1.6 s late, which counts as latency, and no node can shorten that.
 Its boards had 24 of the run's 32 verdicts, so their cells left and there was no cascade. Shedding devices could not help, because the testbed's devices reconnect to boards of their own VM.
 The other devices were still over 1% late in four of those periods, while cells moved or packets passed that VM's tunnel; the two causes were not separated.
-The budget of VM time did not permit a second run.
 
 Limits at the measured cost per message, for 143875324 answers in 600 s:
 
@@ -143,6 +142,57 @@ Phases of 29378 complete traces, of 29378 acknowledged ones, in ms:
 | Sum | 68.3 | 597.0 | |
 
 Boards are busy for two thirds of their quota, so the run is within twice the limit of the links. Over half of the slowest 1% are from the starved VM's devices.
+
+## Target B again
+
+The question: was that VM all that stood in the way? b37f41a7 ran the same scenario on 25 new VMs, the fastest of 30 in a probe of 12 s. All 145 million acknowledged writes were verified, and no connected relay missed a command.
+
+| Late before; after the fault | Windows held | Worst window | Worst failover | µs per message | Peak MiB | GB a day |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.13; **1.41%** | 470 of 571 | **5.58%** | 1.77 s | 162 | 51.0 | 45 |
+
+**It is missed again, and other tenants explain only a part.** No VM lost more than 10.7% of the run. The two with the most steal time, 10.7 and 5.9%, had the most late messages as ingresses, 1.9 and 5.8%; the steal time of single periods was not examined.
+But the site never became quiet after the fault. It had no takeover in the 300 s before it, and 600 to 3,100 in every 30 s afterwards. The late periods, from 360 and 540 s, had most of them.
+The busiest tenth of the boards then used 84 to 89% of their quota. Whether the hand-overs cause the late messages or only follow them was not traced, and is the next step.
+
+Limits at the measured cost per message, for 143914163 answers in 600 s:
+
+| Resource | Mean use | Least time, s | Full at messages/s |
+| --- | --- | --- | --- |
+| Computing, % of the quota | 68 | 406 | 354611 |
+| Sending, % of the link | 48 | 289 | 497467 |
+| Receiving, % of the link | 53 | 320 | 449865 |
+| Card busy, % of the time | 17 | 101 | 1421873 |
+
+Per board, 0 to 60 s; 540 to 600 s:
+
+| | Half of the boards | 90% | The last | Which is board (machine) |
+| --- | --- | --- | --- | --- |
+| Computing, % of the quota | 62; 72 | 70; 84 | 76; 89 | 22 (22); 228 (3) |
+| Of that, the script | 8; 8 | 9; 10 | 10; 11 | 228 (3); 228 (3) |
+| Of that, main | 49; 56 | 55; 65 | 60; 72 | 22 (22); 220 (20) |
+| Of that, storage-commit | 4; 4 | 4; 5 | 5; 6 | 153 (3); 153 (3) |
+| Of that, storage-load | 0; 0 | 0; 1 | 0; 2 | 299 (24); 76 (1) |
+| Of that, maintenance | 1; 3 | 2; 4 | 2; 6 | 112 (12); 99 (24) |
+| Sending, % of the link | 46; 50 | 49; 59 | 54; 69 | 242 (17); 217 (17) |
+| Receiving, % of the link | 51; 55 | 53; 64 | 57; 71 | 22 (22); 217 (17) |
+| Card busy, % of the time | 15; 17 | 16; 19 | 18; 21 | 250 (0); 256 (6) |
+| Periods of 10 ms that exhausted the quota, % | 3; 10 | 8; 33 | 20; 54 | 122 (22); 228 (3) |
+| Waiting for reads, % of the time | 0; 2 | 0; 3 | 0; 5 | 114 (14); 76 (1) |
+| Syncing, % of the time, summed over threads | 75; 75 | 77; 78 | 82; 84 | 250 (0); 73 (23) |
+
+Phases of 29800 complete traces, of 29800 acknowledged ones, in ms:
+
+| Phase | Typical (p40 to p60) | Slowest 1% | Longest phase in the slowest 1% |
+| --- | --- | --- | --- |
+| Device to the ingress's event loop | 5.5 | 89.1 | 14% |
+| Waiting at the ingress | 0.0 | 178.0 | 16% |
+| Ingress to host | 9.8 | 57.6 | 16% |
+| Host's queue, load and handler | 0.7 | 17.0 | 3% |
+| Replication and syncs | 40.3 | 83.2 | 24% |
+| Host to ingress | 9.4 | 50.1 | 12% |
+| PUBACK to the device | 2.9 | 51.0 | 15% |
+| Sum | 68.6 | 526.0 | |
 
 ## With rules
 
@@ -334,6 +384,6 @@ On twelve cores, two alternating runs gave 99 and 106% with failovers of 4.2 and
 
 ## Open
 
-- Target B without rules has not been held for 600 s. Run it again on VMs that stay under 40% steal time.
+- Target B without rules has not been held for 600 s. Trace the hand-overs that continue after the strip loss.
 - A device whose connection is shed can lose a publish that it has just sent. It gets no PUBACK for it, and the node reports the drop.
 - The ratio to 0.5.0 at full size, the peers' second and third round, `add-boards` and `peak-rate` were not run.
