@@ -31,7 +31,7 @@ Starting the boards over 25 s avoided it. A node now answers 100 such packets a 
 
 ## Heals are slower on 300 boards
 
-The 5 s after a heal or a blackout are met on 108 and 120 boards, but not on 300 ([figures](../docs/performance.md#after-a-partition)). On 20 VMs, 3.8% of the cells took longer after the heal.
+The 5 s after a heal or a blackout are met on 108 and 120 boards, but not on 300 ([figures](../docs/performance.md#after-an-outage)). On 20 VMs, 3.8% of the cells took longer after the heal.
 The longest queues were on two VMs that needed almost twice the CPU for the same work. Their boards stayed at their quota for 4 s, and retransmitted over 15 times as much as those of a fast VM. The profile was flat. [Counting the messages](large-heals.md) found the causes.
 
 ## The company
