@@ -89,7 +89,7 @@ Two runs broke the 5 s, which the [profile-guided build](heals-and-blackouts.md)
 
 The questions: with the values only on the cards, does a query of 50,000 cells take at most 2 s, make nothing late, and evict no busy value? The pacing and the ingress's 300 replies need the full site.
 
-`query-cold.toml` had no value cache, so it could show no eviction, and the page cache served most of its loads. On 300 boards it took 1.2, 0.9 and 0.9 s, and 7.7 s for every cell.
+`query-cold.toml` had no value cache, so it could show no eviction, and the page cache served most of its loads. On 300 boards it took 1.2, 0.9 and 0.9 s, and 7.7 s for every cell. The changed scenario is `query-cold-cached.toml`.
 It now has a cache that holds the busy cells, and two idle sets that are queried in turn. The page cache still serves a part: the runs below read 35 to 75% of the values from the cards.
 
 Each row is one run of 40 s with ten queries that match nothing, on 12 VMs of 8 cores. The first two rows share their VMs, and so do the last two.

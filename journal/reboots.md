@@ -45,7 +45,7 @@ and 2,000 fill the cache. Each of a successor's 333 further cells displaced a wh
 
 The stopped runs did not check their counters. No node was killed in any. With ccd7768, the peak was 56.7 MiB, the worst failover 13.9 s, and 2 of 185,116 relay values did not reach a connected relay.
 
-**Sticky devices still break the load,** once five or six boards carry all 450. `company-reboots.toml` now has DNS devices, so its figures do not compare with [the earlier two hours](company.md#two-hours-with-reboots).
+**Sticky devices still break the load,** once five or six boards carry all 450. `company-reboots.toml` keeps them. `company-reboots-dns.toml` has DNS devices, so its figures do not compare with [the earlier two hours](company.md#two-hours-with-reboots).
 
 The last row lasted 2,430 s. All 14.6 million acknowledged writes were verified, the peak was 53.1 MiB, and a board wrote 37 GB a day.
 **One failover took 5.02 s, which fails that check;** the others took 2.2 to 4.3 s. Nodes shed 473 connections. Outside the failovers, 170 publishes got no acknowledgement, probably those that crossed such a close.
